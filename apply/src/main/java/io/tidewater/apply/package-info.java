@@ -1,0 +1,2 @@
+/** Applies whole batches to the target tables, compacts and cleans up. */
+package io.tidewater.apply;

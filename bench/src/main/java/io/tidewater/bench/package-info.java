@@ -1,0 +1,2 @@
+/** The Kestrel workload, the benchmark and its answer checks. */
+package io.tidewater.bench;

@@ -1,0 +1,2 @@
+/** Injects faults into a real cluster and checks what clients saw against each promise. */
+package io.tidewater.chaos;

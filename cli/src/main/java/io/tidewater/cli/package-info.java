@@ -1,0 +1,2 @@
+/** Commands, the local cluster and the status page. */
+package io.tidewater.cli;

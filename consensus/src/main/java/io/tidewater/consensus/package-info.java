@@ -1,0 +1,2 @@
+/** Apache Ratis with the rule for old and empty disks. */
+package io.tidewater.consensus;

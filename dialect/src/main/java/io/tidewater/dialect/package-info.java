@@ -1,0 +1,2 @@
+/** Translates PostgreSQL queries into DuckDB queries with the same answers. */
+package io.tidewater.dialect;

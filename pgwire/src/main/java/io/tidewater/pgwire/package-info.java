@@ -1,0 +1,2 @@
+/** The server side of the PostgreSQL wire protocol. */
+package io.tidewater.pgwire;

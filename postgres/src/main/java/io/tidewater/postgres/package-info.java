@@ -1,0 +1,2 @@
+/** Reads a real PostgreSQL database for capture. */
+package io.tidewater.postgres;

@@ -1,0 +1,2 @@
+/** Query nodes: snapshots, scans and the SQL server. */
+package io.tidewater.query;

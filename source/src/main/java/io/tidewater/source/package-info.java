@@ -1,0 +1,2 @@
+/** The built-in transactional database. */
+package io.tidewater.source;

@@ -1,0 +1,2 @@
+/** The built-in S3-compatible object store. */
+package io.tidewater.store;
