@@ -1,0 +1,59 @@
+package io.tidewater.base;
+
+import io.tidewater.base.ClusterStatus.NodeStatus;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks nodes for their reports. */
+public final class AdminClient {
+    public static final String REPORT_PATH = "/report";
+    /** Names the cluster in each reply, so that another cluster on the same ports is not taken for this one. */
+    public static final String CLUSTER_HEADER = "Tidewater-Cluster";
+
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(PATIENCE)
+            .build();
+
+    private final ClusterConfig config;
+
+    public AdminClient(ClusterConfig config) {
+        this.config = config;
+    }
+
+    public ClusterStatus status() {
+        List<CompletableFuture<NodeStatus>> replies =
+                config.nodes().stream().map(this::ask).toList();
+        return ClusterStatus.of(replies.stream().map(CompletableFuture::join).toList());
+    }
+
+    public CompletableFuture<NodeStatus> ask(NodeSpec node) {
+        HttpRequest request = HttpRequest.newBuilder(uri(node).resolve(REPORT_PATH))
+                .timeout(PATIENCE)
+                .build();
+        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+                .thenApply(reply -> reply.headers()
+                                .allValues(CLUSTER_HEADER)
+                                .contains(config.id().toString())
+                        ? NodeStatus.of(node, Json.parse(reply.body(), NodeReport.class))
+                        : NodeStatus.silent(node, null, "Another program answers on its port."))
+                .exceptionally(failure -> NodeStatus.silent(
+                        node,
+                        null,
+                        failure.getCause() instanceof HttpTimeoutException
+                                ? "It does not answer; it may be paused or cut off."
+                                : "It is down. Start it with `tidewater start %s`.".formatted(node.name())));
+    }
+
+    /** The node's status page. */
+    public URI uri(NodeSpec node) {
+        return URI.create("http://%s:%d/".formatted(node.host(), node.adminPort()));
+    }
+}

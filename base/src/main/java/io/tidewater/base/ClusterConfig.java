@@ -1,0 +1,97 @@
+package io.tidewater.base;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/**
+ * A cluster's nodes, settings and secrets. {@link ConfigFile} reads and writes it.
+ *
+ * @param id names the mirror in everything that it stores
+ * @param settings the text of the settings that are not left at their defaults
+ */
+public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> settings, Map<Secret, String> secrets) {
+    /** The SQL user who owns the cluster. */
+    public static final String OWNER = "tidewater";
+    /** The built-in source's one database. */
+    public static final String SOURCE_DATABASE = "tidewater";
+
+    public ClusterConfig {
+        nodes = List.copyOf(nodes);
+        settings = Map.copyOf(settings);
+        secrets = Map.copyOf(secrets);
+        settings.forEach((name, text) -> settingNamed(name).parse(text));
+    }
+
+    /** A new cluster, with an identity and secrets of its own. */
+    public static ClusterConfig generate(List<NodeSpec> nodes, Map<String, String> settings) {
+        Map<Secret, String> secrets = new EnumMap<>(Secret.class);
+        for (Secret secret : Secret.values()) {
+            secrets.put(secret, Secret.generate());
+        }
+        return new ClusterConfig(UUID.randomUUID(), nodes, settings, secrets);
+    }
+
+    public <T> T get(Setting<T> setting) {
+        return setting.parse(settings.getOrDefault(setting.name(), setting.defaultText()));
+    }
+
+    public String secret(Secret secret) {
+        String value = secrets.get(secret);
+        if (value == null) {
+            throw new UserError("The cluster's file has no " + secret.key() + ".");
+        }
+        return value;
+    }
+
+    public List<NodeSpec> nodes(Role role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    public NodeSpec node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new UserError("There is no node '%s'. The nodes are %s."
+                        .formatted(name, nodes.stream().map(NodeSpec::name).collect(Collectors.joining(", ")))));
+    }
+
+    public ClusterConfig withNodes(List<NodeSpec> replacement) {
+        return new ClusterConfig(id, replacement, settings, secrets);
+    }
+
+    public ClusterConfig withSettings(Map<String, String> changes) {
+        Map<String, String> merged = new HashMap<>(settings);
+        merged.putAll(changes);
+        return new ClusterConfig(id, nodes, merged, secrets);
+    }
+
+    public ClusterConfig withSecrets(Map<Secret, String> replacement) {
+        return new ClusterConfig(id, nodes, settings, replacement);
+    }
+
+    @Override
+    public String toString() {
+        return "cluster " + id;
+    }
+
+    private static Setting<?> settingNamed(String name) {
+        Setting<?> setting = Settings.byName().get(name);
+        if (setting == null) {
+            String group = name.substring(0, name.indexOf('.') + 1);
+            List<String> similar = Settings.byName().keySet().stream()
+                    .filter(known -> known.startsWith(group))
+                    .toList();
+            throw new UserError("There is no setting '%s'. %s"
+                    .formatted(
+                            name,
+                            group.isEmpty() || similar.isEmpty()
+                                    ? "docs/settings.md lists them all."
+                                    : "Did you mean one of " + String.join(", ", similar) + "?"));
+        }
+        return setting;
+    }
+}

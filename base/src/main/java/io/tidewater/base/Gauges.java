@@ -1,0 +1,47 @@
+package io.tidewater.base;
+
+/** The names in a {@link NodeReport} that other parts read. A node leaves out what it does not know. */
+public final class Gauges {
+    /** Source or capture leader: the position of the last commit. */
+    public static final String SOURCE_POSITION = "source_position";
+    /** Source or capture leader: log that is held for capture. */
+    public static final String SOURCE_BACKLOG_BYTES = "source_backlog_bytes";
+    /** Source or capture leader: commits since the process started. */
+    public static final String COMMITS = "commits_total";
+    /** Any node: the newest position that it knows to be in the metalog. */
+    public static final String CAPTURED_POSITION = "captured_position";
+    /** Source or capture leader: CPU time of capture's threads. */
+    public static final String CAPTURE_CPU_SECONDS = "capture_cpu_seconds_total";
+    /** Any node: the newest position that it knows to be in the target tables. */
+    public static final String APPLIED_POSITION = "applied_position";
+    /** Apply leader: captured rows that apply has not reached. */
+    public static final String PENDING_ROWS = "pending_rows";
+    /** Apply leader: 1 while apply is paused. */
+    public static final String APPLY_PAUSED = "apply_paused";
+    /** Query node: the position that {@code live} serves. */
+    public static final String LIVE_POSITION = "live_position";
+    /** Query node: how long ago the source was last known to hold nothing beyond that position. */
+    public static final String LAG_SECONDS = "lag_seconds";
+    /** Query node: queries answered. */
+    public static final String QUERIES = "queries_total";
+    /** Query node: the 99th percentile of query time over the last few seconds. */
+    public static final String QUERY_P99_SECONDS = "query_p99_seconds";
+    /** Store leader: objects in the bucket. */
+    public static final String STORE_OBJECTS = "store_objects";
+    /** Store leader: bytes in the bucket, each counted once. */
+    public static final String STORE_BYTES = "store_bytes";
+    /** Every node: its process id. */
+    public static final String PID = "process_id";
+    /** Every node: CPU time of its process. */
+    public static final String CPU_SECONDS = "process_cpu_seconds_total";
+    /** Every node: resident memory, native memory included. */
+    public static final String RESIDENT_BYTES = "process_resident_bytes";
+    /** Every client of the store: requests sent. */
+    public static final String STORE_REQUESTS = "client_store_requests_total";
+    /** Every client of the store: objects created. */
+    public static final String OBJECTS_CREATED = "client_objects_created_total";
+    /** Every client of the store: bytes in the objects that it created. */
+    public static final String BYTES_CREATED = "client_bytes_created_total";
+
+    private Gauges() {}
+}

@@ -1,0 +1,27 @@
+package io.tidewater.base;
+
+import java.nio.file.Path;
+
+/** One process of a cluster. It owns {@link #PORTS} ports, from {@code port}, on which clients reach it. */
+public record NodeSpec(String name, Role role, String host, int port, Path dataDir) {
+    public static final int PORTS = 4;
+
+    /** Consensus among store nodes, or among source nodes. */
+    public int peerPort() {
+        return port + 1;
+    }
+
+    /** Health, metrics and the status page. */
+    public int adminPort() {
+        return port + 2;
+    }
+
+    /** Object bytes between store nodes; the Iceberg catalog on query nodes. */
+    public int extraPort() {
+        return port + 3;
+    }
+
+    public String address() {
+        return host + ":" + port;
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.base;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Every setting. {@code docs/settings.md} is generated from this list. */
+public final class Settings {
+    private static final Map<String, Setting<?>> ALL = new TreeMap<>();
+
+    // Source
+    public static final Setting<OptionalLong> SOURCE_MAX_BACKLOG = automaticBytes(
+            "source.max_backlog",
+            "Log that the source holds for capture, open transactions included. `auto` is 32GB, or less on a small disk.");
+    public static final Setting<Long> SOURCE_MAX_PENDING_ROWS =
+            count("source.max_pending_rows", "1000000000", "Captured rows that apply has not reached.");
+
+    // PostgreSQL
+    public static final Setting<String> SOURCE_URL =
+            text("source.url", "", "The PostgreSQL database to mirror. Empty means the built-in source.");
+
+    // Capture
+    public static final Setting<Duration> CAPTURE_INTERVAL =
+            duration("capture.interval", "250ms", "How often a batch is published while commits arrive.");
+
+    // Apply
+    public static final Setting<Duration> APPLY_INTERVAL =
+            duration("apply.interval", "10s", "How often the target tables move.");
+    public static final Setting<Duration> CHANGES_RETENTION =
+            duration("changes.retention", "7d", "How long applied changes stay in the feed.");
+    public static final Setting<Duration> TABLES_RETENTION = duration(
+            "tables.retention", "15m", "How long replaced files stay, and so the longest that one read may last.");
+
+    // Query nodes: caches
+    public static final Setting<OptionalLong> QUERY_DISK_CACHE = automaticBytes(
+            "query.disk_cache", "Disk that each query node uses for cached files. `auto` is a share of the free disk.");
+
+    // Query nodes: sessions
+    public static final Setting<Long> QUERY_MAX_CONNECTIONS =
+            count("query.max_connections", "2000", "Connections that each query node accepts.");
+
+    // Store
+    public static final Setting<String> STORE_LATENCY = choice(
+            "store.latency", "The delay that the built-in store adds to each request: `s3` or `none`.", "s3", "none");
+
+    // Processes
+    public static final Setting<String> STORE_URL =
+            text("store.url", "s3://tidewater", "The bucket, and the prefix in it, that holds the mirror.");
+    public static final Setting<String> STORE_ENDPOINT = text(
+            "store.endpoint",
+            "",
+            "The address of an outside S3 service. Empty means the store nodes, or Amazon S3 if there are none.");
+    public static final Setting<String> STORE_REGION = text("store.region", "us-east-1", "The bucket's region.");
+    public static final Setting<OptionalLong> SOURCE_HEAP = heap(Role.SOURCE);
+    public static final Setting<OptionalLong> CAPTURE_HEAP = heap(Role.CAPTURE);
+    public static final Setting<OptionalLong> APPLY_HEAP = heap(Role.APPLY);
+    public static final Setting<OptionalLong> QUERY_HEAP = heap(Role.QUERY);
+    public static final Setting<OptionalLong> STORE_HEAP = heap(Role.STORE);
+
+    private Settings() {}
+
+    public static Map<String, Setting<?>> byName() {
+        return Collections.unmodifiableMap(ALL);
+    }
+
+    private static Setting<OptionalLong> heap(Role role) {
+        return automaticBytes(
+                role + ".heap",
+                "Java heap of each %s node. `auto` is a share of the machine's memory.".formatted(role));
+    }
+
+    private static Setting<Duration> duration(String name, String defaultText, String meaning) {
+        return add(name, defaultText, meaning, text -> {
+            Duration duration = Units.duration(text);
+            positive(duration.toMillis());
+            return duration;
+        });
+    }
+
+    private static Setting<Long> count(String name, String defaultText, String meaning) {
+        return add(name, defaultText, meaning, text -> positive(Units.count(text)));
+    }
+
+    private static Setting<OptionalLong> automaticBytes(String name, String meaning) {
+        return add(
+                name,
+                "auto",
+                meaning,
+                text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(positive(Units.bytes(text))));
+    }
+
+    private static Setting<String> text(String name, String defaultText, String meaning) {
+        return add(name, defaultText, meaning, text -> text);
+    }
+
+    private static Setting<String> choice(String name, String meaning, String... choices) {
+        return add(name, choices[0], meaning, text -> {
+            if (!List.of(choices).contains(text)) {
+                throw new IllegalArgumentException("'%s' is not one of %s".formatted(text, String.join(", ", choices)));
+            }
+            return text;
+        });
+    }
+
+    private static long positive(long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException("it must be more than zero");
+        }
+        return value;
+    }
+
+    private static <T> Setting<T> add(String name, String defaultText, String meaning, Function<String, T> parser) {
+        var setting = new Setting<>(name, defaultText, meaning, parser);
+        ALL.put(name, setting);
+        return setting;
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidewater.base;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+final class SystemEnvironment implements Environment {
+    private final Executor io = Executors.newVirtualThreadPerTaskExecutor();
+    private final Executor cpu = Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(),
+            Thread.ofPlatform().name("compute-", 0).daemon().factory());
+
+    @Override
+    public Instant now() {
+        return Instant.now();
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            throw cancelled();
+        }
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return ThreadLocalRandom.current();
+    }
+
+    @Override
+    public UUID newId() {
+        return UUID.randomUUID();
+    }
+
+    @Override
+    public Executor io() {
+        return io;
+    }
+
+    @Override
+    public Executor cpu() {
+        return cpu;
+    }
+
+    @Override
+    public <T> T hedged(Duration patience, Supplier<T> request) {
+        var attempts = new java.util.concurrent.ExecutorCompletionService<T>(io);
+        attempts.submit(request::get);
+        try {
+            Future<T> first = attempts.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+            if (first == null) {
+                attempts.submit(request::get);
+                first = attempts.take();
+                if (first.state() != Future.State.SUCCESS) {
+                    first = attempts.take();
+                }
+            }
+            return first.get();
+        } catch (InterruptedException e) {
+            throw cancelled();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw new CompletionException(e);
+        }
+    }
+
+    private static CancellationException cancelled() {
+        Thread.currentThread().interrupt();
+        return new CancellationException("Interrupted");
+    }
+}

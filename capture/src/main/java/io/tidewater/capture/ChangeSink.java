@@ -1,0 +1,30 @@
+package io.tidewater.capture;
+
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.TableSchema;
+import java.util.function.Supplier;
+
+/**
+ * Takes a source's log, on one thread. The changes of open transactions may interleave; commits come in commit order.
+ * A transaction's changes all come before its commit, in their own order, also after a resume.
+ */
+public interface ChangeSink {
+    /**
+     * One changed row, encoded by {@link io.tidewater.table.row.RowWriter} under {@code table}. A delete has nulls
+     * outside the key. The array is valid only during the call.
+     */
+    void row(long transaction, TableSchema table, Operation operation, byte[] row, int offset, int length);
+
+    void truncate(long transaction, TableSchema table);
+
+    /** A table was created or altered. */
+    void defineTable(long transaction, TableSchema table);
+
+    void dropTable(long transaction, int tableId);
+
+    /** The cursor is computed only when a batch ends at this commit, and before any further call to the sink. */
+    void commit(long transaction, long position, long commitTimeMicros, Supplier<SourceCursor> cursor);
+
+    void abort(long transaction);
+}

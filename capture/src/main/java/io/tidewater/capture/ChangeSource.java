@@ -1,0 +1,30 @@
+package io.tidewater.capture;
+
+import io.tidewater.table.schema.SourceCursor;
+import java.time.Duration;
+import java.util.Optional;
+
+/** A database as capture sees it: the built-in log, or PostgreSQL's logical decoding. */
+public interface ChangeSource {
+    /**
+     * Starts reading just after what the metalog holds, or at the beginning if it holds no commit. Throws
+     * {@link io.tidewater.base.UserError} if that is not part of this source's history, or the log after it is gone.
+     */
+    void resume(Optional<SourceCursor> published);
+
+    /**
+     * Passes the next piece of durable log, a few megabytes at most, to the sink, waiting up to {@code patience} for it.
+     *
+     * @return whether the sink has now seen every commit that was acknowledged before this call
+     */
+    boolean read(ChangeSink sink, Duration patience);
+
+    /** Whether a quorum, asked after this call began, still takes this node for the leader. Any thread may ask. */
+    boolean stillLeads();
+
+    /** The metalog holds everything up to the cursor, so the source may drop that log. Any thread may call it. */
+    void published(SourceCursor cursor);
+
+    /** How many captured rows apply has not reached. Any thread may call it. */
+    void pendingRows(long rows);
+}

@@ -1,0 +1,3 @@
+package io.tidewater.objects;
+
+public record ObjectInfo(String key, long size) {}

@@ -1,0 +1,40 @@
+package io.tidewater.table.schema;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A table's shape at one position.
+ *
+ * @param id survives renames, and is never used for another table
+ * @param version rises with each change to this table's shape
+ * @param namespace the table's SQL schema, such as {@code public}
+ * @param keyColumnIds the primary key, in its own order
+ */
+public record TableSchema(
+        int id, int version, String namespace, String name, List<Column> columns, List<Integer> keyColumnIds) {
+    public TableSchema {
+        columns = List.copyOf(columns);
+        keyColumnIds = List.copyOf(keyColumnIds);
+    }
+
+    /** Where the column stands in {@link #columns}. */
+    public int indexOf(int columnId) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (columns.get(i).id() == columnId) {
+                return i;
+            }
+        }
+        throw new IllegalArgumentException("Table %s has no column with id %d".formatted(name, columnId));
+    }
+
+    public Optional<Column> column(String columnName) {
+        return columns.stream()
+                .filter(column -> column.name().equals(columnName))
+                .findFirst();
+    }
+
+    public List<Column> keyColumns() {
+        return keyColumnIds.stream().map(id -> columns.get(indexOf(id))).toList();
+    }
+}
