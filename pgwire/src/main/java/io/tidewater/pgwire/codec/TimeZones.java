@@ -1,0 +1,82 @@
+package io.tidewater.pgwire.codec;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Time zone names as PostgreSQL reads them. */
+public final class TimeZones {
+    private static final Pattern POSIX =
+            Pattern.compile("(?:[A-Za-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
+    private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,4})?");
+    private static final Map<String, String> NAMES = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    /** Abbreviations stand for fixed offsets, here in minutes, whatever the date. */
+    private static final Map<String, Integer> ABBREVIATIONS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    static {
+        ZoneId.getAvailableZoneIds().forEach(name -> NAMES.put(name, name));
+        Splitter.on(' ')
+                .withKeyValueSeparator('=')
+                .split("Z=0 ZULU=0 UT=0 UTC=0 UCT=0 GMT=0 WET=0 BST=60 CET=60 MET=60 WAT=60 CEST=120 MEST=120 EET=120"
+                        + " SAST=120 IST=120 EEST=180 EAT=180 PKT=300 HKT=480 AWST=480 JST=540 KST=540 ACST=570"
+                        + " AEST=600 ACDT=630 AEDT=660 NZST=720 NZDT=780 NDT=-150 ADT=-180 BRT=-180 NST=-210 AST=-240"
+                        + " EDT=-240 EST=-300 CDT=-300 CST=-360 MDT=-360 MST=-420 PDT=-420 PST=-480 AKDT=-480"
+                        + " AKST=-540 HST=-600")
+                .forEach((name, minutes) -> ABBREVIATIONS.put(name, Integer.parseInt(minutes)));
+    }
+
+    private TimeZones() {}
+
+    /**
+     * The zone that a name means inside a timestamp or after AT TIME ZONE: an abbreviation, a region, or a POSIX
+     * offset such as {@code UTC+2}, which lies west of Greenwich.
+     */
+    public static Optional<ZoneId> find(String name) {
+        Integer minutes = ABBREVIATIONS.get(name);
+        return minutes != null ? Optional.of(ZoneOffset.ofTotalSeconds(minutes * 60)) : regionOrOffset(name);
+    }
+
+    /** The zone of a value that {@link #settingName} returned. */
+    public static ZoneId ofSetting(String value) {
+        return regionOrOffset(value).or(() -> find(value)).orElseThrow(IllegalArgumentException::new);
+    }
+
+    /** What SHOW TimeZone prints after the given value was set. A bare number counts hours east of Greenwich. */
+    public static String settingName(String value) {
+        String name = NAMES.getOrDefault(value, value);
+        if (HOURS.matcher(value).matches()) {
+            long minutes = Math.round(Double.parseDouble(value) * 60);
+            long size = Math.abs(minutes);
+            String offset = "%02d".formatted(size / 60) + (size % 60 == 0 ? "" : ":%02d".formatted(size % 60));
+            name = (minutes < 0 ? "<-%s>+%s" : "<+%s>-%s").formatted(offset, offset);
+        }
+        checkArgument(regionOrOffset(name).isPresent() || name.matches("(?i)EST|MST|HST"), "No such time zone.");
+        return name;
+    }
+
+    private static Optional<ZoneId> regionOrOffset(String name) {
+        String region = NAMES.get(name);
+        if (region != null) {
+            return Optional.of(ZoneId.of(region));
+        }
+        Matcher posix = POSIX.matcher(name);
+        if (!posix.matches()) {
+            return Optional.empty();
+        }
+        int seconds = 0;
+        for (int group = 2; group <= 4; group++) {
+            seconds = seconds * 60 + (posix.group(group) == null ? 0 : Integer.parseInt(posix.group(group)));
+        }
+        return seconds > ZoneOffset.MAX.getTotalSeconds()
+                ? Optional.empty()
+                : Optional.of(ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds));
+    }
+}

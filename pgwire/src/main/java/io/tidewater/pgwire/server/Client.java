@@ -1,0 +1,36 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.session.SessionSettings;
+import java.net.SocketAddress;
+
+/** A session's view of its connection. Only {@link #cancel}, {@link #terminate} and the facts are thread-safe. */
+public interface Client {
+    String user();
+
+    String database();
+
+    /** The number that stands for this connection, as {@code pg_backend_pid()} would return it. */
+    int processId();
+
+    SocketAddress address();
+
+    SessionSettings settings();
+
+    /** Whether the client has opened a transaction block, as opposed to running one implicit transaction. */
+    boolean inTransactionBlock();
+
+    /** Sends a ParameterStatus message before the current statement's completion. */
+    void reportParameter(String name, String value);
+
+    void notice(SqlState state, String message);
+
+    /** Throws 57014 if the running statement was cancelled or has outlasted {@code statement_timeout}. */
+    void checkCancelled();
+
+    /** Cancels the running statement, if any, as a cancel request would. */
+    void cancel();
+
+    /** Cancels the running statement and drops the connection. */
+    void terminate();
+}

@@ -1,0 +1,65 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.RowWriter;
+import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.copy.CopyOptions;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What running a statement yields. */
+public sealed interface Result {
+    /** The statement has finished. {@code rows} is negative for commands whose tag has no count. */
+    record Done(String command, long rows) implements Result {
+        /** A tag such as {@code CREATE TABLE}. */
+        public static Done of(String command) {
+            return new Done(command, -1);
+        }
+
+        public static Done inserted(long rows) {
+            return new Done("INSERT 0", rows);
+        }
+
+        public static Done updated(long rows) {
+            return new Done("UPDATE", rows);
+        }
+
+        public static Done deleted(long rows) {
+            return new Done("DELETE", rows);
+        }
+    }
+
+    /** Rows that the server pulls as fast as the client reads, perhaps over several Execute messages. */
+    non-sealed interface Rows extends Result, AutoCloseable {
+        /** Writes all cells of the next row, or returns false at the end without writing any. */
+        boolean next(RowWriter row);
+
+        /** The completion tag. */
+        default Done done(long rowsSent) {
+            return new Done("SELECT", rowsSent);
+        }
+
+        /** Called once: at the end, on an error, or when the portal goes, and before the transaction ends. */
+        @Override
+        default void close() {}
+
+        /** Rows given as text, with null for NULL. */
+        static Rows ofText(List<? extends List<@Nullable String>> rows) {
+            var remaining = rows.iterator();
+            return row -> {
+                if (!remaining.hasNext()) {
+                    return false;
+                }
+                remaining.next().forEach(row::writeText);
+                return true;
+            };
+        }
+    }
+
+    /** {@code COPY … TO STDOUT}. */
+    record CopyOut(List<Field> fields, CopyOptions options, Rows rows) implements Result {}
+
+    /** {@code COPY … FROM STDIN}. Each row is valid only during the call that receives it. */
+    record CopyIn(List<Field> fields, CopyOptions options, Consumer<Values> rows) implements Result {}
+}

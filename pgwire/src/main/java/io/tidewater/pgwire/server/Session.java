@@ -1,0 +1,59 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.session.TransactionMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's state in a {@link Backend}. All calls but {@link #cancel} come from the connection's virtual
+ * thread, and may block. Any of them may throw {@link PgException}.
+ *
+ * <p>Every {@link Statement#execute} lies between one {@link #begin} and one {@link #commit} or {@link #rollback},
+ * whether or not the client sent BEGIN. After an error the server rolls back at once, and itself refuses statements
+ * until the block ends.
+ */
+public interface Session extends AutoCloseable {
+    /**
+     * Parses one statement, which has no trailing semicolon. May be called outside a transaction.
+     *
+     * @param declaredTypes the client's types for the first parameters, {@link PgType#UNKNOWN} where it gave none
+     */
+    Statement prepare(String sql, List<PgType> declaredTypes);
+
+    /** Called just before a transaction's first statement runs, when its mode can no longer change. */
+    void begin(TransactionMode mode);
+
+    /** Ends the transaction even if it throws: no rollback follows. */
+    void commit();
+
+    void rollback();
+
+    /**
+     * Whether transactions here never write, so that savepoints need no help from the session. The server then
+     * accepts them, and delays {@link #rollback} after an error while one could still be returned to.
+     */
+    default boolean neverWrites() {
+        return false;
+    }
+
+    /** Whether clients that look for a writable server should pass this one by. */
+    default boolean isStandby() {
+        return neverWrites();
+    }
+
+    /** The answer to SHOW for a value that the session computes, or null to consult the settings. */
+    default @Nullable String show(String name) {
+        return null;
+    }
+
+    /**
+     * Wakes the running statement, from another thread, on a cancel request or timeout. {@link Client#checkCancelled}
+     * throws from then on. Must not block.
+     */
+    default void cancel() {}
+
+    /** Called once, after any open transaction has been rolled back. */
+    @Override
+    default void close() {}
+}

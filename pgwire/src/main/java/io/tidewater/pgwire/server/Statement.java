@@ -1,0 +1,18 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.Values;
+import java.util.List;
+
+/** A prepared statement, which may run many times and have several results open at once. */
+public interface Statement {
+    /** One type for each parameter: the declared type where there was one, otherwise the inferred type. */
+    List<PgType> parameterTypes();
+
+    /** The columns of its {@link Result.Rows}; empty for a statement that returns none, and for COPY. */
+    List<Field> fields();
+
+    /** Runs the statement. The parameters stay valid until it has completed, or its rows have been closed. */
+    Result execute(Values parameters);
+}

@@ -1,0 +1,69 @@
+package io.tidewater.pgwire.session;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.codec.TimeZones;
+import java.time.Duration;
+import java.util.regex.Pattern;
+
+/**
+ * PostgreSQL's settings that clients set or ask for. One that would change how values are read or printed accepts only
+ * what the codecs do.
+ */
+final class StandardSettings {
+    static final ImmutableList<SettingDefinition> ALL = ImmutableList.of(
+            SettingDefinition.constant("server_version", "15.0 (Tidewater)").asReported(),
+            SettingDefinition.constant("server_version_num", "150000"),
+            SettingDefinition.constant("server_encoding", "UTF8").asReported(),
+            SettingDefinition.constant("integer_datetimes", "on").asReported(),
+            SettingDefinition.constant("is_superuser", "off").asReported(),
+            SettingDefinition.constant("max_identifier_length", "63"),
+            SettingDefinition.constant("max_index_keys", "32"),
+            SettingDefinition.constant("lc_collate", "C"),
+            SettingDefinition.constant("lc_ctype", "C.UTF-8"),
+            SettingDefinition.constant("password_encryption", "scram-sha-256"),
+            new SettingDefinition("application_name", "", true, name -> Ascii.truncate(name, 63, "")),
+            new SettingDefinition("TimeZone", "UTC", true, TimeZones::settingName),
+            only("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii").asReported(),
+            only("DateStyle", "ISO, MDY", "(iso|mdy|us)( *, *(iso|mdy|us))?").asReported(),
+            only("IntervalStyle", "postgres", "postgres").asReported(),
+            only("standard_conforming_strings", "on", "on|true|yes|1").asReported(),
+            only("bytea_output", "hex", "hex"),
+            SettingDefinition.integer("extra_float_digits", 1, 1, 3),
+            SettingDefinition.text("search_path", "\"$user\", public"),
+            SettingDefinition.oneOf("client_min_messages", "notice", "warning", "error", "log", "debug", "debug1"),
+            SettingDefinition.oneOf(
+                    "default_transaction_isolation",
+                    "read committed",
+                    "read uncommitted",
+                    "repeatable read",
+                    "serializable"),
+            SettingDefinition.bool("default_transaction_read_only", false).asReported(),
+            SettingDefinition.duration("statement_timeout", Duration.ZERO),
+            SettingDefinition.duration("lock_timeout", Duration.ZERO),
+            SettingDefinition.duration("idle_in_transaction_session_timeout", Duration.ZERO),
+            // Accepted because no answer depends on them.
+            SettingDefinition.bool("default_transaction_deferrable", false),
+            SettingDefinition.bool("escape_string_warning", true),
+            SettingDefinition.bool("check_function_bodies", true),
+            SettingDefinition.bool("row_security", true),
+            SettingDefinition.bool("jit", false),
+            SettingDefinition.text("synchronous_commit", "on"),
+            SettingDefinition.text("work_mem", "4MB"),
+            SettingDefinition.text("xmloption", "content"),
+            SettingDefinition.text("default_tablespace", ""),
+            SettingDefinition.text("default_table_access_method", "heap"));
+
+    private StandardSettings() {}
+
+    private static SettingDefinition only(String name, String value, String spellings) {
+        Pattern accepted = Pattern.compile(spellings, Pattern.CASE_INSENSITIVE);
+        return new SettingDefinition(name, value, false, given -> {
+            if (!accepted.matcher(given).matches()) {
+                throw PgException.unsupported(name + " \"" + given + "\"").withHint("Use " + value + ".");
+            }
+            return value;
+        });
+    }
+}

@@ -1,0 +1,282 @@
+package io.tidewater.pgwire.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits SQL into tokens as PostgreSQL does with {@code standard_conforming_strings} on. */
+public final class Lexer {
+    private static final int MAX_IDENTIFIER_BYTES = 63;
+    private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
+
+    private final String sql;
+    private int at;
+
+    public Lexer(String sql) {
+        this.sql = sql;
+    }
+
+    /** All tokens, the last of them of kind END. */
+    public static List<Token> tokenize(String sql) {
+        var lexer = new Lexer(sql);
+        List<Token> tokens = new ArrayList<>();
+        do {
+            tokens.add(lexer.next());
+        } while (tokens.getLast().kind() != Kind.END);
+        return tokens;
+    }
+
+    /** A statement within a string of several, and the offset at which it starts. */
+    public record Span(String sql, int offset) {}
+
+    /** The statements between semicolons, without empty ones or the comments around them. */
+    public static List<Span> split(String sql) {
+        var lexer = new Lexer(sql);
+        List<Span> statements = new ArrayList<>(1);
+        int start = -1;
+        int end = 0;
+        while (true) {
+            Token token = lexer.next();
+            if (token.kind() != Kind.END && !token.isSymbol(";")) {
+                start = start < 0 ? token.start() : start;
+                end = token.end();
+            } else if (start >= 0) {
+                statements.add(new Span(sql.substring(start, end), start));
+                start = -1;
+            }
+            if (token.kind() == Kind.END) {
+                return statements;
+            }
+        }
+    }
+
+    /** @throws PgException 42601 for text that is no token */
+    public Token next() {
+        skipBlanks();
+        int start = at;
+        if (at == sql.length()) {
+            return new Token(Kind.END, "", at, at);
+        }
+        char c = sql.charAt(at);
+        if (c == '\'' || c == '"') {
+            return quoted(start, false);
+        }
+        if (isDigit(c) || (c == '.' && isDigit(peek(1)))) {
+            return number(start);
+        }
+        if (c == '$') {
+            return dollar(start);
+        }
+        return startsWord(c) ? word(start) : symbol(start);
+    }
+
+    private void skipBlanks() {
+        while (at < sql.length()) {
+            if (isSpace(peek(0))) {
+                at++;
+            } else if (sql.startsWith("--", at)) {
+                skipLineComment();
+            } else if (sql.startsWith("/*", at)) {
+                skipBlockComment();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void skipLineComment() {
+        while (at < sql.length() && peek(0) != '\n' && peek(0) != '\r') {
+            at++;
+        }
+    }
+
+    private void skipBlockComment() {
+        int start = at;
+        int depth = 0;
+        do {
+            if (at >= sql.length()) {
+                throw error("unterminated /* comment", start);
+            }
+            int change = sql.startsWith("/*", at) ? 1 : sql.startsWith("*/", at) ? -1 : 0;
+            depth += change;
+            at += change == 0 ? 1 : 2;
+        } while (depth > 0);
+    }
+
+    private Token word(int start) {
+        char prefix = Ascii.toLowerCase(peek(0));
+        if (peek(1) == '\'' && "enbx".indexOf(prefix) >= 0) {
+            at++;
+            Token string = quoted(start, prefix == 'e');
+            return prefix == 'b' || prefix == 'x' ? token(Kind.BIT_STRING, prefix + string.text(), start) : string;
+        }
+        if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
+            at += 2;
+            Token raw = quoted(start, false);
+            return token(raw.kind(), Escapes.unicode(raw.text(), start), start);
+        }
+        while (startsWord(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
+            at++;
+        }
+        return token(Kind.WORD, truncate(Ascii.toLowerCase(sql.substring(start, at))), start);
+    }
+
+    private Token quoted(int start, boolean backslashes) {
+        char quote = sql.charAt(at++);
+        var text = new StringBuilder();
+        while (true) {
+            if (at >= sql.length()) {
+                throw error(quote == '"' ? "unterminated quoted identifier" : "unterminated quoted string", start);
+            }
+            char c = sql.charAt(at++);
+            if (backslashes && c == '\\' && at < sql.length()) {
+                text.append(c).append(sql.charAt(at++));
+            } else if (c != quote) {
+                text.append(c);
+            } else if (peek(0) == quote) {
+                text.append(sql.charAt(at++));
+            } else if (quote == '"' || !continuesOnNextLine()) {
+                break;
+            }
+        }
+        if (quote == '\'') {
+            return token(Kind.STRING, backslashes ? Escapes.backslash(text.toString(), start) : text.toString(), start);
+        }
+        if (text.isEmpty()) {
+            throw error("zero-length delimited identifier", start);
+        }
+        return token(Kind.QUOTED_IDENTIFIER, truncate(text.toString()), start);
+    }
+
+    /** Two strings with a line break between them are one. */
+    private boolean continuesOnNextLine() {
+        int end = at;
+        boolean lineBreak = false;
+        while (isSpace(peek(0)) || sql.startsWith("--", at)) {
+            if (peek(0) == '-') {
+                skipLineComment();
+            } else {
+                lineBreak |= peek(0) == '\n' || peek(0) == '\r';
+                at++;
+            }
+        }
+        boolean continues = lineBreak && peek(0) == '\'';
+        at = continues ? at + 1 : end;
+        return continues;
+    }
+
+    private Token number(int start) {
+        Kind kind = Kind.INTEGER;
+        skipDigits();
+        if (peek(0) == '.' && peek(1) != '.') {
+            kind = Kind.DECIMAL;
+            at++;
+            skipDigits();
+        }
+        int sign = peek(1) == '+' || peek(1) == '-' ? 1 : 0;
+        if (Ascii.toLowerCase(peek(0)) == 'e' && isDigit(peek(1 + sign))) {
+            kind = Kind.DECIMAL;
+            at += 1 + sign;
+            skipDigits();
+        }
+        if (startsWord(peek(0))) {
+            throw error("trailing junk after numeric literal", start);
+        }
+        return token(kind, sql.substring(start, at), start);
+    }
+
+    private Token dollar(int start) {
+        at++;
+        if (isDigit(peek(0))) {
+            skipDigits();
+            if (at - start > 6 || startsWord(peek(0))) {
+                throw error("invalid parameter number", start);
+            }
+            return token(Kind.PARAMETER, sql.substring(start + 1, at), start);
+        }
+        while (startsWord(peek(0)) || isDigit(peek(0))) {
+            at++;
+        }
+        if (peek(0) != '$') {
+            throw error("syntax error at or near \"$\"", start);
+        }
+        String tag = sql.substring(start, ++at);
+        int close = sql.indexOf(tag, at);
+        if (close < 0) {
+            throw error("unterminated dollar-quoted string", start);
+        }
+        String text = sql.substring(at, close);
+        at = close + tag.length();
+        return token(Kind.STRING, text, start);
+    }
+
+    private Token symbol(int start) {
+        char c = sql.charAt(at++);
+        if (c == ':' && (peek(0) == ':' || peek(0) == '=')) {
+            at++;
+        } else if (OPERATOR_CHARS.indexOf(c) >= 0) {
+            while (OPERATOR_CHARS.indexOf(peek(0)) >= 0 && !sql.startsWith("--", at) && !sql.startsWith("/*", at)) {
+                if (++at - start > MAX_IDENTIFIER_BYTES) {
+                    throw error("operator too long", start);
+                }
+            }
+            // "a<-1" compares with minus one: only an operator with an unusual character may end in a sign.
+            if (sql.substring(start, at).chars().allMatch(part -> "+-*/<>=".indexOf(part) >= 0)) {
+                while (at - start > 1 && (peek(-1) == '+' || peek(-1) == '-')) {
+                    at--;
+                }
+            }
+        } else if ("(),;.[]:".indexOf(c) < 0) {
+            throw error("syntax error at or near \"" + c + "\"", start);
+        }
+        String text = sql.substring(start, at);
+        return token(Kind.SYMBOL, text.equals("!=") ? "<>" : text, start);
+    }
+
+    private static String truncate(String name) {
+        if (name.length() * 3L <= MAX_IDENTIFIER_BYTES) {
+            return name;
+        }
+        byte[] bytes = name.getBytes(UTF_8);
+        int length = Math.min(bytes.length, MAX_IDENTIFIER_BYTES);
+        while (length < bytes.length && (bytes[length] & 0xc0) == 0x80) {
+            length--;
+        }
+        return new String(bytes, 0, length, UTF_8);
+    }
+
+    private void skipDigits() {
+        while (isDigit(peek(0))) {
+            at++;
+        }
+    }
+
+    private char peek(int ahead) {
+        return at + ahead < sql.length() ? sql.charAt(at + ahead) : '\0';
+    }
+
+    private Token token(Kind kind, String text, int start) {
+        return new Token(kind, text, start, at);
+    }
+
+    private static boolean isSpace(char c) {
+        return c == ' ' || (c >= '\t' && c <= '\r');
+    }
+
+    private static boolean isDigit(char c) {
+        return c >= '0' && c <= '9';
+    }
+
+    private static boolean startsWord(char c) {
+        return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_' || c >= 0x80;
+    }
+
+    private static PgException error(String message, int offset) {
+        return new PgException(SqlState.SYNTAX_ERROR, message).at(offset);
+    }
+}
