@@ -1,9 +1,15 @@
 package io.tidewater.base;
 
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +27,9 @@ public interface Environment {
     /** Waits, or throws {@link java.util.concurrent.CancellationException} if the thread is interrupted. */
     void sleep(Duration duration);
 
+    /** Waits until the future is done, well or badly, and returns false if the timeout comes first. */
+    boolean await(CompletableFuture<?> future, Duration timeout);
+
     RandomGenerator random();
 
     /** An identifier that no other process, past or future, draws. */
@@ -37,4 +46,20 @@ public interface Environment {
      * first success. It must be safe to repeat.
      */
     <T> T hedged(Duration patience, Supplier<T> request);
+
+    /** Runs a task that mostly waits for each item, all at once. Returns the results in order, or throws the first failure. */
+    default <T, R> List<R> inParallel(List<T> items, Function<T, R> task) {
+        if (items.size() == 1) {
+            return List.of(task.apply(items.getFirst()));
+        }
+        List<CompletableFuture<R>> tasks = items.stream()
+                .map(item -> CompletableFuture.supplyAsync(() -> task.apply(item), io()))
+                .toList();
+        try {
+            return tasks.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
+            throw e;
+        }
+    }
 }

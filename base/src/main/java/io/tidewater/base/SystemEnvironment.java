@@ -6,13 +6,16 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -42,6 +45,18 @@ final class SystemEnvironment implements Environment {
     }
 
     @Override
+    public boolean await(CompletableFuture<?> future, Duration timeout) {
+        try {
+            future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            throw cancelled();
+        } catch (ExecutionException | CancellationException | TimeoutException _) {
+            // The caller takes the outcome from the future.
+        }
+        return future.isDone();
+    }
+
+    @Override
     public RandomGenerator random() {
         return ThreadLocalRandom.current();
     }
@@ -63,7 +78,7 @@ final class SystemEnvironment implements Environment {
 
     @Override
     public <T> T hedged(Duration patience, Supplier<T> request) {
-        var attempts = new java.util.concurrent.ExecutorCompletionService<T>(io);
+        var attempts = new ExecutorCompletionService<T>(io);
         attempts.submit(request::get);
         try {
             Future<T> first = attempts.poll(patience.toNanos(), TimeUnit.NANOSECONDS);

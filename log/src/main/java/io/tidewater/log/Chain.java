@@ -1,0 +1,223 @@
+package io.tidewater.log;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.CreateResult;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import io.tidewater.objects.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.LongStream;
+
+/**
+ * A log of numbered objects, each created only if absent. Any thread may use it.
+ *
+ * <p>Cleanup deletes old slots, after which a stale writer can create one again. So whatever is learnt about a slot,
+ * present or absent, counts only once a <em>later</em> look at the floor shows that the slot is not below it.
+ */
+public final class Chain {
+    private static final int PAGE = 1000;
+    private static final int PARALLEL_REQUESTS = 32;
+
+    private final ObjectStore store;
+    private final Environment environment;
+    private final String name;
+    private final UUID mirror;
+    private final Floor floor;
+
+    public Chain(ObjectStore store, Environment environment, String name, UUID mirror) {
+        this.store = store;
+        this.environment = environment;
+        this.name = name;
+        this.mirror = mirror;
+        this.floor = new Floor(store, environment, name);
+    }
+
+    /** One GET, which counts only after {@link #checkRetained}. */
+    public Optional<Entry> peek(long slot) {
+        return Retries.call(environment, () -> store.get(key(slot))).map(bytes -> validated(slot, bytes));
+    }
+
+    /** Confirms what was peeked at this slot and later ones, or throws {@link BelowFloorException}. */
+    public void checkRetained(long slot) {
+        long oldest = floor();
+        if (slot < oldest) {
+            throw new BelowFloorException(name, slot, oldest);
+        }
+    }
+
+    /** The oldest slot that is kept, as of some moment after this call began. */
+    public long floor() {
+        return floor.current();
+    }
+
+    /**
+     * The entries from {@code first} on, at most {@code limit}, fetched side by side. Fewer mean that the last one
+     * returned, or the one before {@code first}, was the head at some moment after this call began.
+     */
+    public List<Entry> read(long first, int limit) {
+        List<Entry> entries = new ArrayList<>();
+        // A reader that keeps up pays for one absent slot; one far behind soon fetches many at once.
+        boolean more = true;
+        while (more && entries.size() < limit) {
+            long next = first + entries.size();
+            int width = Math.min(Math.clamp(entries.size(), 1, PARALLEL_REQUESTS), limit - entries.size());
+            List<Optional<Entry>> wave = environment.inParallel(
+                    LongStream.range(next, next + width).boxed().toList(), this::peek);
+            wave.stream()
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::orElseThrow)
+                    .forEach(entries::add);
+            more = first + entries.size() == next + width;
+        }
+        checkRetained(first);
+        for (int i = 1; i < entries.size(); i++) {
+            requireLink(entries.get(i - 1), entries.get(i));
+        }
+        return entries;
+    }
+
+    /** Like {@link #read}, for the entries that follow one already read. */
+    public List<Entry> readAfter(Entry previous, int limit) {
+        List<Entry> entries = read(previous.slot() + 1, limit);
+        if (!entries.isEmpty()) {
+            requireLink(previous, entries.getFirst());
+        }
+        return entries;
+    }
+
+    /** The entry that was the head at some moment after this call began, or empty if the chain has none. */
+    public Optional<Entry> head() {
+        while (true) {
+            long oldest = floor();
+            try {
+                List<Entry> tail = read(searchLastSlot(oldest), PAGE);
+                if (tail.size() < PAGE) {
+                    if (tail.isEmpty() && oldest > 1) {
+                        throw new DamagedLogException("%s has a floor at %d but no entries.".formatted(name, oldest));
+                    }
+                    return tail.isEmpty() ? Optional.empty() : Optional.of(tail.getLast());
+                }
+            } catch (BelowFloorException _) {
+                // Cleanup overtook the search.
+            }
+        }
+    }
+
+    /**
+     * Becomes the writer by creating the entry after {@code head}, under a higher epoch than it has.
+     *
+     * @return empty if another writer took that slot first; the caller then reads on and decides again
+     */
+    public Optional<ChainWriter> takeOver(Optional<Entry> head, long epoch, byte[] payload) {
+        if (head.isPresent() && head.get().epoch() >= epoch) {
+            throw new FencedException("%s is at epoch %d, so epoch %d may not write it."
+                    .formatted(name, head.get().epoch(), epoch));
+        }
+        var fence = new Entry(
+                head.map(Entry::slot).orElse(0L) + 1,
+                environment.newId(),
+                head.map(Entry::id).orElse(Entry.NO_PREDECESSOR),
+                epoch,
+                mirror,
+                payload);
+        return create(fence) ? Optional.of(new ChainWriter(this, environment, fence)) : Optional.empty();
+    }
+
+    /** Allows the slots below this one to be deleted. It must exist. Anyone may call this, at any time. */
+    public void raiseFloor(long slot) {
+        floor.raise(slot);
+    }
+
+    /** Deletes up to a thousand slots below the floor, re-created ones included, and returns how many. */
+    public int deleteBelowFloor() {
+        long oldest = floor();
+        List<Long> doomed = slotsAfter(0).stream().filter(slot -> slot < oldest).toList();
+        for (List<Long> wave : Lists.partition(doomed, PARALLEL_REQUESTS)) {
+            environment.inParallel(
+                    wave,
+                    slot -> Retries.call(environment, () -> {
+                        store.delete(key(slot));
+                        return slot;
+                    }));
+        }
+        return doomed.size();
+    }
+
+    /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
+    boolean create(Entry entry) {
+        byte[] bytes = entry.encode();
+        boolean ours = switch (Retries.call(
+                environment, () -> environment.hedged(ChainWriter.PATIENCE, () -> definite(entry.slot(), bytes)))) {
+            case CreateResult.Created _ -> true;
+            // An earlier attempt whose reply was lost looks the same as a rival.
+            case CreateResult.Exists _, CreateResult.Unknown _ ->
+                peek(entry.slot())
+                        .filter(found -> found.id().equals(entry.id()))
+                        .isPresent();
+        };
+        return ours && entry.slot() >= environment.hedged(ChainWriter.PATIENCE.dividedBy(2), this::floor);
+    }
+
+    String name() {
+        return name;
+    }
+
+    private CreateResult definite(long slot, byte[] bytes) {
+        CreateResult result = store.create(key(slot), bytes);
+        if (result instanceof CreateResult.Unknown(StoreException cause)) {
+            throw cause;
+        }
+        return result;
+    }
+
+    /** Doubles and then halves its stride, so that a chain left uncleaned for weeks takes a few listings. */
+    private long searchLastSlot(long oldest) {
+        long present = oldest;
+        long absent = Long.MAX_VALUE;
+        for (long stride = 0; ; stride = Math.min(2 * stride + PAGE, (absent - present) / 2)) {
+            List<Long> page = slotsAfter(present + stride);
+            if (!page.isEmpty()) {
+                present = page.getLast();
+            } else {
+                absent = present + stride;
+            }
+            if (present >= absent || (!page.isEmpty() && page.size() < PAGE)) {
+                return present;
+            }
+        }
+    }
+
+    private List<Long> slotsAfter(long slot) {
+        return Retries.call(environment, () -> store.list(name + "/", key(slot), PAGE)).stream()
+                .map(object -> Long.parseLong(object.key().substring(name.length() + 1)))
+                .toList();
+    }
+
+    private Entry validated(long slot, byte[] bytes) {
+        Entry entry = Entry.decode(key(slot), bytes);
+        if (!entry.mirror().equals(mirror)) {
+            throw new UserError("The bucket holds mirror %s, and this cluster is %s. Use another bucket or prefix."
+                    .formatted(entry.mirror(), mirror));
+        }
+        if (entry.slot() != slot) {
+            throw new DamagedLogException("%s holds the entry for slot %d.".formatted(key(slot), entry.slot()));
+        }
+        return entry;
+    }
+
+    private void requireLink(Entry previous, Entry next) {
+        if (!next.follows(previous)) {
+            throw new DamagedLogException("%s does not follow the entry before it.".formatted(key(next.slot())));
+        }
+    }
+
+    private String key(long slot) {
+        return name + "/" + Strings.padStart(Long.toString(slot), 20, '0');
+    }
+}

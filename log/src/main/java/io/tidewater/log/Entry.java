@@ -1,0 +1,66 @@
+package io.tidewater.log;
+
+import io.tidewater.base.UserError;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/**
+ * One link of a chain.
+ *
+ * @param slot its number, from 1
+ * @param id tells this entry from any other that was meant for the same slot
+ * @param predecessor the id of the entry before it, or {@link #NO_PREDECESSOR}
+ * @param epoch its writer's; a higher one fences a lower one
+ */
+public record Entry(long slot, UUID id, UUID predecessor, long epoch, UUID mirror, byte[] payload) {
+    /** The version of everything that a mirror stores. */
+    public static final int FORMAT_VERSION = 1;
+
+    public static final UUID NO_PREDECESSOR = new UUID(0, 0);
+
+    private static final int MAGIC = 0x54574C47; // "TWLG"
+    private static final int HEADER_BYTES = 72;
+
+    public boolean follows(Entry previous) {
+        return slot == previous.slot + 1 && predecessor.equals(previous.id);
+    }
+
+    byte[] encode() {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
+        out.putInt(MAGIC).putInt(FORMAT_VERSION).putLong(slot).putLong(epoch);
+        for (UUID uuid : List.of(id, predecessor, mirror)) {
+            out.putLong(uuid.getMostSignificantBits()).putLong(uuid.getLeastSignificantBits());
+        }
+        return out.put(payload).putInt(checksum(out.array())).array();
+    }
+
+    static Entry decode(String key, byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        int end = bytes.length - Integer.BYTES;
+        // Every format version keeps the magic number, the version and the closing checksum where they are.
+        if (end < HEADER_BYTES || in.getInt() != MAGIC || in.getInt(end) != checksum(bytes)) {
+            throw new DamagedLogException("%s is damaged: its checksum does not match.".formatted(key));
+        }
+        int format = in.getInt();
+        if (format != FORMAT_VERSION) {
+            throw new UserError("%s is stored in format %d, and this release reads format %d. Upgrade Tidewater."
+                    .formatted(key, format, FORMAT_VERSION));
+        }
+        long slot = in.getLong();
+        long epoch = in.getLong();
+        return new Entry(slot, uuid(in), uuid(in), epoch, uuid(in), Arrays.copyOfRange(bytes, HEADER_BYTES, end));
+    }
+
+    private static UUID uuid(ByteBuffer in) {
+        return new UUID(in.getLong(), in.getLong());
+    }
+
+    private static int checksum(byte[] encoded) {
+        var crc = new CRC32C();
+        crc.update(encoded, 0, encoded.length - Integer.BYTES);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,142 @@
+package io.tidewater.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.FaultyStore.Fault;
+import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.SeededEnvironment;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChainTest {
+    private static final byte[] PAYLOAD = {7};
+    private final Environment environment = new SeededEnvironment(1);
+    private final UUID mirror = environment.newId();
+    private final MemoryStore store = new MemoryStore();
+    private final FaultyStore faulty = new FaultyStore(store);
+    private final Chain healthy = new Chain(store, environment, "log", mirror);
+    private final Chain troubled = new Chain(faulty, environment, "log", mirror);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 1000, 1001, 1002, 2001, 2002, 7777})
+    void findsTheHeadAndReadsEveryEntry(int length) {
+        assertThat(healthy.head()).isEmpty();
+        append(takeOver(healthy, 1), length - 1);
+        assertThat(troubled.head().orElseThrow().slot()).isEqualTo(length);
+        assertThat(troubled.read(1, 10_000)).hasSize(length);
+    }
+
+    @Test
+    void aHigherEpochFencesTheWriterForGood() {
+        ChainWriter old = takeOver(healthy, 1);
+        takeOver(healthy, 2);
+        assertThatThrownBy(() -> old.append(PAYLOAD)).isInstanceOf(FencedException.class);
+        assertThatThrownBy(() -> old.append(PAYLOAD)).isInstanceOf(FencedException.class);
+        assertThatThrownBy(() -> takeOver(healthy, 2)).isInstanceOf(FencedException.class);
+        assertThat(healthy.read(1, 10)).extracting(Entry::epoch).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aLostReplyIsNotTakenForARival() {
+        ChainWriter writer = takeOver(troubled, 1);
+        faulty.once(Verb.CREATE, "log/", () -> {}, Fault.REPLY_LOST);
+        Entry entry = writer.append(PAYLOAD);
+        assertThat(healthy.head().orElseThrow().id()).isEqualTo(entry.id());
+    }
+
+    @Test
+    void aRivalIsNotTakenForALostReply() {
+        ChainWriter writer = takeOver(troubled, 1);
+        faulty.once(Verb.CREATE, "log/", () -> takeOver(healthy, 2), Fault.REPLY_LOST);
+        assertThatThrownBy(() -> writer.append(PAYLOAD)).isInstanceOf(FencedException.class);
+    }
+
+    @Test
+    void aCreateThatLandsAfterCleanupIsNeverRead() {
+        ChainWriter writer = takeOver(troubled, 1);
+        faulty.once(Verb.CREATE, "log/", () -> {}, Fault.LATE);
+        append(writer, 4);
+        cleanBelow(4);
+        faulty.deliverLate(0);
+        assertThatThrownBy(() -> healthy.read(2, 10)).isInstanceOf(BelowFloorException.class);
+        assertThat(healthy.head().orElseThrow().slot()).isEqualTo(5);
+        assertThat(healthy.deleteBelowFloor()).isEqualTo(1);
+    }
+
+    @Test
+    void aWriterThatRecreatesACleanedSlotDoesNotBelieveItWon() {
+        ChainWriter stale = takeOver(troubled, 1);
+        faulty.once(
+                Verb.CREATE,
+                "log/",
+                () -> {
+                    append(takeOver(healthy, 2), 3);
+                    cleanBelow(4);
+                },
+                Fault.NONE);
+        assertThatThrownBy(() -> stale.append(PAYLOAD)).isInstanceOf(FencedException.class);
+    }
+
+    @Test
+    void aStalledReaderDoesNotTakeACleanedSlotForTheHead() {
+        ChainWriter writer = takeOver(healthy, 1);
+        Entry seen = troubled.head().orElseThrow();
+        faulty.once(
+                Verb.GET,
+                "log/",
+                () -> {
+                    append(writer, 4);
+                    cleanBelow(4);
+                },
+                Fault.NONE);
+        assertThatThrownBy(() -> troubled.readAfter(seen, 10)).isInstanceOf(BelowFloorException.class);
+    }
+
+    @Test
+    void theFloorNeverFalls() {
+        append(takeOver(healthy, 1), 9);
+        faulty.once(Verb.CREATE, "floors/", () -> healthy.raiseFloor(8), Fault.NONE);
+        troubled.raiseFloor(3);
+        assertThat(new Chain(store, environment, "log", mirror).floor()).isEqualTo(8);
+    }
+
+    @Test
+    void everyDamagedByteIsDetected() {
+        takeOver(healthy, 1);
+        String key = store.keys().getFirst();
+        for (int offset = 0; offset < store.get(key).orElseThrow().length; offset++) {
+            store.damage(key, offset);
+            assertThatThrownBy(() -> healthy.peek(1)).isInstanceOf(DamagedLogException.class);
+            store.damage(key, offset);
+        }
+    }
+
+    @Test
+    void anotherMirrorsBucketIsRefused() {
+        takeOver(healthy, 1);
+        assertThatThrownBy(() -> new Chain(store, environment, "log", environment.newId()).head())
+                .isInstanceOf(UserError.class)
+                .hasMessageContaining("another bucket");
+    }
+
+    private static ChainWriter takeOver(Chain chain, long epoch) {
+        return chain.takeOver(chain.head(), epoch, PAYLOAD).orElseThrow();
+    }
+
+    private static void append(ChainWriter writer, int count) {
+        IntStream.range(0, count).forEach(_ -> writer.append(PAYLOAD));
+    }
+
+    private void cleanBelow(long slot) {
+        healthy.raiseFloor(slot);
+        healthy.deleteBelowFloor();
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.objects;
+
+import com.google.common.base.Suppliers;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Spreads requests over a service's addresses, away from those that have just failed or have gone quiet. */
+final class Endpoints implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
+    /** With several addresses, giving up on a silent one early costs only a retry. */
+    private static final Duration SILENCE_WITH_ALTERNATIVES = Duration.ofSeconds(2);
+
+    private static final Duration SILENCE_ALONE = Duration.ofSeconds(15);
+    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final int MAX_CONNECTIONS = 512;
+
+    private final SdkHttpClient http;
+    private final List<Endpoint> all;
+
+    private static final class Endpoint {
+        final Supplier<S3Client> client;
+        final AtomicInteger inFlight = new AtomicInteger();
+        volatile long lastProgress = System.nanoTime();
+        volatile long shunnedUntil = System.nanoTime();
+        volatile boolean suspect;
+
+        Endpoint(Supplier<S3Client> client) {
+            this.client = Suppliers.memoize(client::get);
+        }
+
+        /** One request at a time finds out whether a suspect has come back. */
+        boolean looksWell(long now) {
+            return now - shunnedUntil >= 0 && (inFlight.get() == 0 || (!suspect && now - lastProgress < QUIET_NANOS));
+        }
+    }
+
+    Endpoints(S3Location location, AwsCredentialsProvider credentials) {
+        http = Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTIONS)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .expectContinueEnabled(false)
+                .socketTimeout(location.endpoints().size() > 1 ? SILENCE_WITH_ALTERNATIVES : SILENCE_ALONE)
+                .build();
+        all = location.endpoints().isEmpty()
+                ? List.of(new Endpoint(() -> client(location, null, credentials)))
+                : location.endpoints().stream()
+                        .map(uri -> new Endpoint(() -> client(location, uri, credentials)))
+                        .toList();
+    }
+
+    <T> T call(Function<S3Client, T> request) {
+        Endpoint endpoint = choose();
+        if (endpoint.inFlight.getAndIncrement() == 0) {
+            endpoint.lastProgress = System.nanoTime();
+        }
+        boolean failed = false;
+        try {
+            return request.apply(endpoint.client.get());
+        } catch (SdkClientException | UncheckedIOException | S3Exception e) {
+            failed = !(e instanceof S3Exception refusal) || refusal.statusCode() >= 500;
+            throw e;
+        } finally {
+            endpoint.lastProgress = System.nanoTime();
+            endpoint.shunnedUntil = endpoint.lastProgress + (failed ? SHUN_NANOS : 0);
+            endpoint.suspect = failed;
+            endpoint.inFlight.decrementAndGet();
+        }
+    }
+
+    @Override
+    public void close() {
+        http.close();
+    }
+
+    private Endpoint choose() {
+        int start = ThreadLocalRandom.current().nextInt(all.size());
+        long now = System.nanoTime();
+        for (int i = 0; i < all.size(); i++) {
+            Endpoint endpoint = all.get((start + i) % all.size());
+            if (endpoint.looksWell(now)) {
+                return endpoint;
+            }
+        }
+        return all.get(start);
+    }
+
+    private S3Client client(S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
+        return S3Client.builder()
+                .httpClient(http)
+                .region(Region.of(location.region()))
+                .credentialsProvider(credentials)
+                .endpointOverride(endpoint)
+                .forcePathStyle(endpoint != null)
+                .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+                // Our objects carry their own checksums, and not every S3 service takes the SDK's.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                // A hidden retry would turn a lost reply into a 412 against our own object.
+                .overrideConfiguration(overrides -> overrides.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .build();
+    }
+}

@@ -1,0 +1,45 @@
+package io.tidewater.objects;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Where a mirror lies on an S3 service.
+ *
+ * @param endpoints equivalent addresses of the service; none means Amazon's
+ * @param prefix empty, or ending in a slash
+ */
+public record S3Location(List<URI> endpoints, String region, String bucket, String prefix) {
+    private static final Pattern URL = Pattern.compile("s3://([a-zA-Z0-9._-]+)(?:/+(.*?)/*)?");
+
+    public static S3Location of(ClusterConfig config) {
+        String endpoint = config.get(Settings.STORE_ENDPOINT);
+        List<URI> endpoints = endpoint.isEmpty()
+                ? config.nodes(Role.STORE).stream()
+                        .map(node -> URI.create("http://" + node.address()))
+                        .toList()
+                : List.of(URI.create(endpoint));
+        return parse(config.get(Settings.STORE_URL), endpoints, config.get(Settings.STORE_REGION));
+    }
+
+    public static S3Location parse(String url, List<URI> endpoints, String region) {
+        Matcher parts = URL.matcher(url);
+        if (!parts.matches()) {
+            throw new UserError("The store's address must look like s3://bucket/prefix, not '%s'.".formatted(url));
+        }
+        String path = Objects.requireNonNullElse(parts.group(2), "");
+        return new S3Location(endpoints, region, parts.group(1), path.isEmpty() ? "" : path + "/");
+    }
+
+    /** The name under which other engines find one of the mirror's objects. */
+    public String url(String key) {
+        return "s3://" + bucket + "/" + prefix + key;
+    }
+}

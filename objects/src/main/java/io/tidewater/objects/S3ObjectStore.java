@@ -1,0 +1,191 @@
+package io.tidewater.objects;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.ByteStreams;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Secret;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** An {@link ObjectStore} on any S3 service, the built-in one included. */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    private static final int MAX_KEYS_PER_PAGE = 1000;
+    private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
+    private final S3Location location;
+    private final Endpoints endpoints;
+    private final LongAdder requests = new LongAdder();
+    private final LongAdder objectsCreated = new LongAdder();
+    private final LongAdder bytesCreated = new LongAdder();
+
+    public S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
+        this.location = location;
+        this.endpoints = new Endpoints(location, credentials);
+    }
+
+    /** Uses the cluster's keys if it has any, and otherwise the usual AWS settings. */
+    public static S3ObjectStore open(ClusterConfig config) {
+        return new S3ObjectStore(S3Location.of(config), credentials(config));
+    }
+
+    public static AwsCredentialsProvider credentials(ClusterConfig config) {
+        return config.secrets().containsKey(Secret.STORE_ACCESS_KEY)
+                ? StaticCredentialsProvider.create(AwsBasicCredentials.create(
+                        config.secret(Secret.STORE_ACCESS_KEY), config.secret(Secret.STORE_SECRET_KEY)))
+                : DefaultCredentialsProvider.builder().build();
+    }
+
+    @Override
+    public CreateResult create(String key, byte[] bytes) {
+        try {
+            return call("PUT " + key, client -> put(client, key, bytes));
+        } catch (StoreException e) {
+            return new CreateResult.Unknown(e);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        return call("GET " + key, client -> fetch(client, key, null));
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, long offset, int length) {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        Optional<byte[]> bytes = call("GET " + key, client -> fetch(client, key, range));
+        if (bytes.isPresent() && bytes.get().length != length) {
+            throw new StoreException("%s ends inside the range %s.".formatted(key, range), null, true);
+        }
+        return bytes;
+    }
+
+    @Override
+    public List<ObjectInfo> list(String prefix, String after, int limit) {
+        List<ObjectInfo> objects = new ArrayList<>();
+        ListObjectsV2Response page = null;
+        // S3 may return a short page, or an empty one, before the end.
+        while (objects.size() < limit && (page == null || Boolean.TRUE.equals(page.isTruncated()))) {
+            String token = page == null ? null : page.nextContinuationToken();
+            page = call(
+                    "LIST " + prefix,
+                    client -> client.listObjectsV2(request -> request.bucket(location.bucket())
+                            .prefix(location.prefix() + prefix)
+                            .startAfter(after.isEmpty() ? null : location.prefix() + after)
+                            .encodingType("url")
+                            .continuationToken(token)
+                            .maxKeys(Math.min(MAX_KEYS_PER_PAGE, limit - objects.size()))));
+            page.contents()
+                    .forEach(object -> objects.add(new ObjectInfo(
+                            object.key().substring(location.prefix().length()), object.size())));
+        }
+        return objects;
+    }
+
+    @Override
+    public void delete(String key) {
+        call(
+                "DELETE " + key,
+                client -> client.deleteObject(
+                        request -> request.bucket(location.bucket()).key(location.prefix() + key)));
+    }
+
+    public Map<String, Number> gauges() {
+        return Map.of(
+                Gauges.STORE_REQUESTS,
+                requests.sum(),
+                Gauges.OBJECTS_CREATED,
+                objectsCreated.sum(),
+                Gauges.BYTES_CREATED,
+                bytesCreated.sum());
+    }
+
+    @Override
+    public void close() {
+        endpoints.close();
+    }
+
+    private CreateResult put(S3Client client, String key, byte[] bytes) {
+        try {
+            client.putObject(
+                    request -> request.bucket(location.bucket())
+                            .key(location.prefix() + key)
+                            .ifNoneMatch("*"),
+                    RequestBody.fromContentProvider(
+                            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
+        } catch (S3Exception e) {
+            // Only 412 says that the key is taken. A 409 means that another request got in the way.
+            if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+                return new CreateResult.Exists();
+            }
+            throw e;
+        }
+        objectsCreated.increment();
+        bytesCreated.add(bytes.length);
+        return new CreateResult.Created();
+    }
+
+    private Optional<byte[]> fetch(S3Client client, String key, @Nullable String range) {
+        try (ResponseInputStream<GetObjectResponse> body = client.getObject(request ->
+                request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
+            byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
+            ByteStreams.readFully(body, bytes);
+            return Optional.of(bytes);
+        } catch (NoSuchKeyException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <T> T call(String what, Function<S3Client, T> request) {
+        requests.increment();
+        try {
+            return endpoints.call(request);
+        } catch (S3Exception e) {
+            int status = e.statusCode();
+            boolean permanent = status == HttpURLConnection.HTTP_FORBIDDEN
+                    || status == HttpURLConnection.HTTP_NOT_FOUND
+                    || status == HttpURLConnection.HTTP_MOVED_PERM
+                    || status == HTTP_RANGE_NOT_SATISFIABLE;
+            throw new StoreException(
+                    "%s answered %s with %d %s: %s"
+                            .formatted(
+                                    location.url(""),
+                                    what,
+                                    status,
+                                    e.awsErrorDetails().errorCode(),
+                                    e.awsErrorDetails().errorMessage()),
+                    e,
+                    permanent);
+        } catch (SdkException | UncheckedIOException e) {
+            throw new StoreException(
+                    "%s cannot be reached (%s)"
+                            .formatted(
+                                    location.url(""), Throwables.getRootCause(e).getMessage()),
+                    e,
+                    false);
+        }
+    }
+}
