@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 /** Time, randomness and threads, passed in so that a simulation can control them. */
 public interface Environment {
     /** The real clock, secure identifiers and virtual threads. */
+    @SuppressWarnings("ClassInitializationDeadlock") // Nothing else initialises the subclass.
     Environment SYSTEM = new SystemEnvironment();
 
     /** The wall clock. It may jump, so it never decides anything that affects an answer. */
