@@ -40,7 +40,7 @@ public final class FaultyStore implements ObjectStore {
     }
 
     private final ObjectStore store;
-    private final List<Runnable> inFlight = Collections.synchronizedList(new ArrayList<>());
+    private final List<Supplier<?>> inFlight = Collections.synchronizedList(new ArrayList<>());
     private volatile Script script;
 
     public FaultyStore(ObjectStore store) {
@@ -80,7 +80,7 @@ public final class FaultyStore implements ObjectStore {
 
     /** Lets one of the {@link #lateRequests} arrive. */
     public void deliverLate(int index) {
-        inFlight.remove(index).run();
+        var _ = inFlight.remove(index).get();
     }
 
     @Override
@@ -124,7 +124,7 @@ public final class FaultyStore implements ObjectStore {
                 return reply;
             }
         } else if (fault == Fault.LATE && (verb == Verb.CREATE || verb == Verb.DELETE)) {
-            inFlight.add(request::get);
+            inFlight.add(request);
         }
         throw new StoreException("Injected %s on %s %s".formatted(fault, verb, key));
     }
