@@ -1,0 +1,20 @@
+package io.tidewater.dialect;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a query may name. Nothing else can be reached through a translation. */
+public interface Catalog {
+    /**
+     * Finds a table or view. May throw to deny access.
+     *
+     * @param schema null to use the search path
+     */
+    Optional<Relation> relation(@Nullable String schema, String name);
+
+    /** The overloads of a function that the server defines. They take the place of built-in ones of that name. */
+    default List<CatalogFunction> functions(String name) {
+        return List.of();
+    }
+}

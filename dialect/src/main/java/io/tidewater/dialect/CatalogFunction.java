@@ -1,0 +1,17 @@
+package io.tidewater.dialect;
+
+import io.tidewater.dialect.type.SqlType;
+import java.util.List;
+
+/** A function that the server defines. Overloads differ in their number of parameters. */
+public sealed interface CatalogFunction {
+    List<SqlType> parameters();
+
+    SqlType result();
+
+    /** An expression in PostgreSQL's dialect over {@code $1}, {@code $2} and so on. It may hold subqueries. */
+    record Inline(List<SqlType> parameters, SqlType result, String expression) implements CatalogFunction {}
+
+    /** Computed by {@link Execution#call} before the query runs, so its arguments cannot come from rows. */
+    record Hosted(List<SqlType> parameters, SqlType result) implements CatalogFunction {}
+}

@@ -1,0 +1,24 @@
+package io.tidewater.dialect;
+
+import io.tidewater.dialect.type.SqlType;
+import java.util.List;
+
+/** Something that a query can select from. */
+public sealed interface Relation {
+    String schema();
+
+    String name();
+
+    /**
+     * Rows that a scan delivers: a mirrored table, its change feed or a system table.
+     *
+     * @param primaryKey the ids of its columns; empty if there is none
+     */
+    record Table(String schema, String name, List<Attribute> columns, List<Integer> primaryKey) implements Relation {}
+
+    /** A query in PostgreSQL's dialect. */
+    record View(String schema, String name, String sql) implements Relation {}
+
+    /** A column, which filters know by its {@code id}. */
+    record Attribute(int id, String name, SqlType type) {}
+}

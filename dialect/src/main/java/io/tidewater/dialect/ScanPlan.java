@@ -1,0 +1,19 @@
+package io.tidewater.dialect;
+
+import io.tidewater.table.filter.SemiJoin;
+import java.util.List;
+
+/**
+ * One reference to a table, which the SQL reads as {@code tidewater_scan(index)}, perhaps more than once.
+ *
+ * @param outputs the columns that the scan must deliver
+ * @param semiJoins each may be used to drop rows, alone or with any others
+ */
+public record ScanPlan(int index, Relation.Table table, List<Output> outputs, List<SemiJoin> semiJoins) {
+
+    /**
+     * The SQL knows the column as {@code name}. It is a VARCHAR if its type {@linkplain SqlType#travelsAsText travels as
+     * text}, and otherwise has its {@linkplain SqlType#engineName engine type}.
+     */
+    public record Output(Relation.Attribute column, String name) {}
+}

@@ -1,0 +1,25 @@
+package io.tidewater.dialect;
+
+import io.tidewater.dialect.type.SqlType;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A query in the engine's dialect. It is immutable, and holds for as long as its tables' schemas, its declared parameter
+ * types and the session's time zone stay the same.
+ *
+ * @param isVolatile whether two runs on the same rows with the same binding may differ
+ */
+public record Translation(
+        String sql,
+        List<SqlType> parameterTypes,
+        List<ResultColumn> columns,
+        List<ScanPlan> scans,
+        boolean isVolatile,
+        Function<Execution, Binding> binder) {
+
+    /** Computes what does not depend on rows. Throws if a parameter is not valid for its type. */
+    public Binding bind(Execution execution) {
+        return binder.apply(execution);
+    }
+}

@@ -1,0 +1,170 @@
+package io.tidewater.dialect.syntax;
+
+import io.tidewater.dialect.syntax.Node.Frame;
+import io.tidewater.dialect.syntax.Node.FrameBound;
+import io.tidewater.dialect.syntax.Node.FrameBound.Side;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Parses the arguments and clauses of calls, and windows. */
+final class CallParser {
+    private final Parser parser;
+
+    CallParser(Parser parser) {
+        this.parser = parser;
+    }
+
+    private TokenCursor in() {
+        return parser.in;
+    }
+
+    Node call(String name, int offset) {
+        return switch (name) {
+            case "extract" -> parser.inParentheses(() -> extract(offset));
+            case "position" -> parser.inParentheses(() -> position(offset));
+            case "substring" -> parser.inParentheses(() -> substring(offset));
+            case "overlay" -> parser.inParentheses(() -> overlay(offset));
+            case "trim" -> parser.inParentheses(() -> trim(offset));
+            default -> ordinary(name, offset);
+        };
+    }
+
+    private Node extract(int offset) {
+        String field = in().peek().kind() == Token.Kind.STRING ? in().expectString() : in().expectIdentifier();
+        in().expectKeyword("from");
+        return Node.Call.of("extract", offset, new Node.Text(field), parser.expression());
+    }
+
+    private Node position(int offset) {
+        Node needle = parser.operators.atLeast(OperatorParser.Level.OTHER);
+        in().expectKeyword("in");
+        return Node.Call.of("position", offset, parser.operators.atLeast(OperatorParser.Level.OTHER), needle);
+    }
+
+    private Node substring(int offset) {
+        List<Node> arguments = parser.expressions();
+        if (in().acceptKeyword("similar")) {
+            throw in().unsupported("SUBSTRING with SIMILAR");
+        }
+        Node length = in().acceptKeyword("for") ? parser.expression() : null;
+        if (in().acceptKeyword("from")) {
+            arguments.add(parser.expression());
+        } else if (length != null) {
+            arguments.add(new Node.Numeral("1"));
+        }
+        if (length != null || in().acceptKeyword("for")) {
+            arguments.add(length != null ? length : parser.expression());
+        }
+        return new Node.Call("substring", arguments, Node.Clauses.NONE, offset);
+    }
+
+    private Node overlay(int offset) {
+        List<Node> arguments = parser.expressions();
+        for (String keyword : List.of("placing", "from", "for")) {
+            if (in().acceptKeyword(keyword)) {
+                arguments.add(parser.expression());
+            }
+        }
+        return new Node.Call("overlay", arguments, Node.Clauses.NONE, offset);
+    }
+
+    private Node trim(int offset) {
+        String name = in().acceptKeyword("leading") ? "ltrim" : in().acceptKeyword("trailing") ? "rtrim" : "btrim";
+        in().acceptKeyword("both");
+        List<Node> arguments = new ArrayList<>(in().peekKeyword("from") ? List.of() : parser.expressions());
+        if (in().acceptKeyword("from")) {
+            arguments.addAll(0, parser.expressions());
+        }
+        return new Node.Call(name, arguments, Node.Clauses.NONE, offset);
+    }
+
+    private Node ordinary(String name, int offset) {
+        in().expectSymbol("(");
+        boolean star = in().acceptSymbol("*");
+        boolean distinct = !star && !in().acceptKeyword("all") && in().acceptKeyword("distinct");
+        List<Node> arguments = star || in().peekSymbol(")") ? List.of() : in().commaSeparated(this::argument);
+        List<Query.SortItem> order = parser.queries.orderBy();
+        in().expectSymbol(")");
+        boolean withinGroup = order.isEmpty() && in().acceptKeywords("within", "group");
+        if (withinGroup) {
+            order = parser.inParentheses(parser.queries::orderBy);
+        }
+        Node filter =
+                in().peek(1).isSymbol("(") && in().acceptKeyword("filter") ? parser.inParentheses(this::filter) : null;
+        Node.Window over = in().acceptKeyword("over") ? over() : null;
+        return new Node.Call(
+                name, arguments, new Node.Clauses(star, distinct, order, withinGroup, filter, over), offset);
+    }
+
+    private Node argument() {
+        if (in().peekKeyword("variadic")) {
+            throw in().unsupported("VARIADIC");
+        }
+        if (in().peek(1).isSymbol("=>") || in().peek(1).isSymbol(":=")) {
+            String name = in().expectIdentifier();
+            in().next();
+            return new Node.NamedArgument(name, parser.expression());
+        }
+        return parser.expression();
+    }
+
+    private Node filter() {
+        in().expectKeyword("where");
+        return parser.expression();
+    }
+
+    private Node.Window over() {
+        return in().peekSymbol("(") ? window() : new Node.Window(in().expectName(), List.of(), List.of(), null);
+    }
+
+    Node.Window window() {
+        return parser.inParentheses(() -> {
+            boolean named = in().peekName()
+                    && Stream.of("partition", "rows", "range", "groups").noneMatch(in()::peekKeyword);
+            String base = named ? in().expectName() : null;
+            List<Node> partition = in().acceptKeywords("partition", "by") ? parser.expressions() : List.of();
+            List<Query.SortItem> order = parser.queries.orderBy();
+            return new Node.Window(
+                    base,
+                    partition,
+                    order,
+                    parser.accept(Frame.Unit.values()).map(this::frame).orElse(null));
+        });
+    }
+
+    private Frame frame(Frame.Unit unit) {
+        boolean between = in().acceptKeyword("between");
+        FrameBound start = bound();
+        FrameBound end = new FrameBound(Side.CURRENT_ROW, null);
+        if (between) {
+            in().expectKeyword("and");
+            end = bound();
+        }
+        if (start.side() == Side.UNBOUNDED_FOLLOWING
+                || end.side() == Side.UNBOUNDED_PRECEDING
+                || start.side().compareTo(end.side()) > 0) {
+            throw new PgException(SqlState.WINDOWING_ERROR, "frame cannot start after its end");
+        }
+        Frame.Exclusion exclusion = in().acceptKeyword("exclude")
+                ? parser.accept(Frame.Exclusion.values()).orElseThrow(in()::syntaxError)
+                : Frame.Exclusion.NO_OTHERS;
+        return new Frame(unit, start, end, exclusion);
+    }
+
+    private FrameBound bound() {
+        Optional<Side> fixed =
+                parser.accept(new Side[] {Side.UNBOUNDED_PRECEDING, Side.CURRENT_ROW, Side.UNBOUNDED_FOLLOWING});
+        if (fixed.isPresent()) {
+            return new FrameBound(fixed.get(), null);
+        }
+        Node offset = parser.operators.atLeast(OperatorParser.Level.OTHER);
+        return new FrameBound(
+                parser.accept(new Side[] {Side.PRECEDING, Side.FOLLOWING}).orElseThrow(in()::syntaxError), offset);
+    }
+}

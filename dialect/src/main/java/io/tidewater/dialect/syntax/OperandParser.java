@@ -1,0 +1,149 @@
+package io.tidewater.dialect.syntax;
+
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Parses what operators apply to: literals, names, calls and bracketed forms, with their postfixes. */
+final class OperandParser {
+    private final Parser parser;
+
+    OperandParser(Parser parser) {
+        this.parser = parser;
+    }
+
+    private TokenCursor in() {
+        return parser.in;
+    }
+
+    Node operand() {
+        Node value = primary();
+        while (true) {
+            if (in().acceptSymbol("::")) {
+                value = new Node.Cast(value, parser.types.typeName());
+            } else if (in().acceptSymbol("[")) {
+                value = subscript(value);
+                in().expectSymbol("]");
+            } else if (in().acceptSymbol(".")) {
+                value = new Node.FieldOf(value, in().acceptSymbol("*") ? "*" : in().expectIdentifier());
+            } else {
+                return value;
+            }
+            parser.deepen();
+        }
+    }
+
+    private Node subscript(Node array) {
+        Node from = in().peekSymbol(":") ? null : parser.expression();
+        if (!in().acceptSymbol(":") && from != null) {
+            return new Node.Subscript(array, from);
+        }
+        return new Node.Slice(array, from, in().peekSymbol("]") ? null : parser.expression());
+    }
+
+    private Node primary() {
+        return switch (in().peek().kind()) {
+            case STRING -> new Node.Text(in().next().text());
+            case INTEGER, DECIMAL -> new Node.Numeral(in().next().text());
+            case PARAMETER -> new Node.Parameter(Integer.parseInt(in().next().text()) - 1);
+            case BIT_STRING -> throw in().unsupported("a bit string");
+            case WORD -> word();
+            case QUOTED_IDENTIFIER -> nameOrCall();
+            case SYMBOL, END -> parser.inParentheses(this::bracketed);
+        };
+    }
+
+    private Node bracketed() {
+        if (parser.peekQuery()) {
+            return new Node.Subquery(parser.queries.query());
+        }
+        List<Node> fields = parser.expressions();
+        return fields.size() == 1 ? fields.getFirst() : new Node.Row(fields);
+    }
+
+    private Node word() {
+        int start = in().mark();
+        int offset = parser.offset();
+        String word = in().next().text();
+        boolean bracket = in().peekSymbol("(");
+        Node special = switch (word) {
+            case "null" -> Node.NULL;
+            case "true", "false" -> new Node.Truth(word.equals("true"));
+            case "case" -> caseExpression();
+            case "cast" -> parser.inParentheses(this::cast);
+            case "array" -> bracket ? new Node.ArrayQuery(parser.inParentheses(parser.queries::query)) : array();
+            case "exists" -> bracket ? new Node.Exists(parser.inParentheses(parser.queries::query)) : null;
+            case "row" -> bracket ? new Node.Row(in().parenthesized(parser::expression)) : null;
+            case "current_timestamp", "localtimestamp", "localtime", "current_time" ->
+                bracket
+                        ? Node.Call.of(word, offset, parser.inParentheses(parser::expression))
+                        : Node.Call.of(word, offset);
+            case "current_date",
+                    "current_user",
+                    "current_role",
+                    "session_user",
+                    "user",
+                    "current_catalog",
+                    "current_schema" -> bracket ? null : Node.Call.of(word, offset);
+            default -> null;
+        };
+        if (special != null) {
+            return special;
+        }
+        in().reset(start);
+        return parser.types.typedLiteral().orElseGet(this::nameOrCall);
+    }
+
+    private Node cast() {
+        Node value = parser.expression();
+        in().expectKeyword("as");
+        return new Node.Cast(value, parser.types.typeName());
+    }
+
+    private Node array() {
+        in().expectSymbol("[");
+        if (in().peekSymbol("[")) {
+            throw in().unsupported("an array of several dimensions");
+        }
+        List<Node> elements = in().peekSymbol("]") ? List.of() : parser.expressions();
+        in().expectSymbol("]");
+        return new Node.ArrayOf(elements);
+    }
+
+    private Node caseExpression() {
+        Node subject = in().peekKeyword("when") ? null : parser.expression();
+        List<Node.When> branches = new ArrayList<>();
+        do {
+            in().expectKeyword("when");
+            Node condition = parser.expression();
+            in().expectKeyword("then");
+            branches.add(new Node.When(condition, parser.expression()));
+        } while (in().peekKeyword("when"));
+        Node otherwise = in().acceptKeyword("else") ? parser.expression() : Node.NULL;
+        in().expectKeyword("end");
+        return new Node.Case(subject, branches, otherwise);
+    }
+
+    private Node nameOrCall() {
+        int offset = parser.offset();
+        boolean reservedFunction = Stream.of("left", "right", "current_schema").anyMatch(in()::peekKeyword)
+                && in().peek(1).isSymbol("(");
+        List<String> parts =
+                new ArrayList<>(List.of(reservedFunction ? in().next().text() : in().expectName()));
+        while (in().acceptSymbol(".")) {
+            if (in().acceptSymbol("*")) {
+                return new Node.Star(parts);
+            }
+            parts.add(in().expectIdentifier());
+        }
+        if (!in().peekSymbol("(")) {
+            return new Node.Name(parts, offset);
+        }
+        if (parts.size() == 2 && Set.of("pg_catalog", "information_schema").contains(parts.getFirst())) {
+            parts.removeFirst();
+        }
+        return parser.calls.call(String.join(".", parts), offset);
+    }
+}

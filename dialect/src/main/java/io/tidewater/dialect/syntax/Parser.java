@@ -1,0 +1,136 @@
+package io.tidewater.dialect.syntax;
+
+import com.google.common.base.Ascii;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The state that the parts of the grammar share while they parse one statement. */
+public final class Parser {
+    /** Keeps this and every later recursion over the tree far from the end of a thread's stack. */
+    private static final int MAX_DEPTH = 150;
+
+    final TokenCursor in;
+    final QueryParser queries = new QueryParser(this);
+    final SourceParser sources = new SourceParser(this);
+    final OperatorParser operators = new OperatorParser(this);
+    final OperandParser operands = new OperandParser(this);
+    final CallParser calls = new CallParser(this);
+    final TypeParser types = new TypeParser(this);
+    private int depth;
+
+    private Parser(String sql) {
+        in = TokenCursor.of(sql);
+    }
+
+    public static Query query(String sql) {
+        var parser = new Parser(sql);
+        Query query = parser.queries.query();
+        parser.in.acceptSymbol(";");
+        parser.in.expectEnd();
+        return query;
+    }
+
+    public static Node expression(String sql) {
+        var parser = new Parser(sql);
+        Node node = parser.expression();
+        parser.in.expectEnd();
+        return node;
+    }
+
+    public static Node.TypeName typeName(String sql) {
+        var parser = new Parser(sql);
+        Node.TypeName name = parser.types.typeName();
+        parser.in.expectEnd();
+        return name;
+    }
+
+    Node expression() {
+        return operators.expression();
+    }
+
+    List<Node> expressions() {
+        return in.commaSeparated(this::expression);
+    }
+
+    /** Parses one level further down. Left-deep chains grow the tree too, and call {@link #deepen} for each link. */
+    <T> T nested(Supplier<T> part) {
+        int before = depth;
+        deepen();
+        T result = part.get();
+        depth = before;
+        return result;
+    }
+
+    void deepen() {
+        if (++depth > MAX_DEPTH) {
+            throw new PgException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "the query is nested more than " + MAX_DEPTH + " levels deep");
+        }
+    }
+
+    int offset() {
+        return in.peek().start();
+    }
+
+    /** Whether a query starts at the next token, perhaps in several parentheses. */
+    boolean peekQuery() {
+        int ahead = 0;
+        while (in.peek(ahead).isSymbol("(")) {
+            ahead++;
+        }
+        Token first = in.peek(ahead);
+        if (Stream.of("select", "with", "table").noneMatch(first::isKeyword)
+                && !(first.isKeyword("values") && in.peek(ahead + 1).isSymbol("("))) {
+            return false;
+        }
+        // In "(SELECT 1) + 1" or "(SELECT 1) AS t JOIN", the query is only the first operand.
+        for (int open = ahead, innermost = ahead; innermost > 0; ahead++) {
+            Token token = in.peek(ahead);
+            if (token.kind() == Token.Kind.END) {
+                return true;
+            } else if (token.isSymbol("(")) {
+                open++;
+            } else if (token.isSymbol(")") && --open < innermost) {
+                innermost = open;
+                if (!continuesQuery(in.peek(ahead + 1))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean continuesQuery(Token token) {
+        return token.isSymbol(")")
+                || Stream.of("union", "intersect", "except", "order", "limit", "offset", "fetch")
+                        .anyMatch(token::isKeyword);
+    }
+
+    <T> T inParentheses(Supplier<T> part) {
+        in.expectSymbol("(");
+        T result = part.get();
+        in.expectSymbol(")");
+        return result;
+    }
+
+    /** The last part of a name that may be qualified by a schema. */
+    String unqualifiedName() {
+        String name = in.expectIdentifier();
+        return in.acceptSymbol(".") ? in.expectIdentifier() : name;
+    }
+
+    /** Consumes the words of one of the constants, such as NO OTHERS for NO_OTHERS. */
+    <E extends Enum<E>> Optional<E> accept(E[] choices) {
+        return Arrays.stream(choices)
+                .filter(choice ->
+                        in.acceptKeywords(Ascii.toLowerCase(choice.name()).split("_", -1)))
+                .findFirst();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidewater.dialect.syntax;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query as written: a body, and the clauses that may surround any body. */
+public record Query(
+        List<CommonTable> with,
+        boolean recursive,
+        Body body,
+        List<SortItem> order,
+        @Nullable Node limit,
+        @Nullable Node offset,
+        boolean withTies) {
+
+    public static Query of(Body body) {
+        return new Query(List.of(), false, body, List.of(), null, null, false);
+    }
+
+    public record CommonTable(String name, List<String> columns, Query query) {}
+
+    public record SortItem(Node value, boolean descending, boolean nullsFirst) {}
+
+    public sealed interface Body {}
+
+    /** Without GROUP BY, {@code groupingSets} is empty. A plain GROUP BY is one set. */
+    public record Select(
+            boolean distinct,
+            List<Node> distinctOn,
+            List<Target> targets,
+            List<Source> from,
+            @Nullable Node where,
+            List<List<Node>> groupingSets,
+            @Nullable Node having,
+            Map<String, Node.Window> windows)
+            implements Body {}
+
+    public record Target(Node value, @Nullable String alias) {}
+
+    public record Values(List<List<Node>> rows) implements Body {}
+
+    public record Combination(SetOperator operator, boolean all, Query left, Query right) implements Body {}
+
+    /** A query in parentheses that has clauses of its own. */
+    public record Nested(Query query) implements Body {}
+
+    public enum SetOperator {
+        UNION,
+        INTERSECT,
+        EXCEPT
+    }
+}

@@ -1,0 +1,234 @@
+package io.tidewater.dialect.syntax;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import io.tidewater.dialect.syntax.Query.SetOperator;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Parses queries and the clauses of SELECT. */
+final class QueryParser {
+    private static final int MAX_GROUPING_SETS = 4096;
+
+    private final Parser parser;
+
+    QueryParser(Parser parser) {
+        this.parser = parser;
+    }
+
+    private TokenCursor in() {
+        return parser.in;
+    }
+
+    Query query() {
+        return parser.nested(() -> {
+            boolean hasWith = in().acceptKeyword("with");
+            boolean recursive = hasWith && in().acceptKeyword("recursive");
+            List<Query.CommonTable> with = hasWith ? in().commaSeparated(this::commonTable) : List.of();
+            return clauses(with, recursive, unions());
+        });
+    }
+
+    private Query.CommonTable commonTable() {
+        String name = in().expectName();
+        List<String> columns = in().peekSymbol("(") ? in().parenthesized(in()::expectName) : List.of();
+        in().expectKeyword("as");
+        if (!in().acceptKeywords("not", "materialized")) {
+            in().acceptKeyword("materialized");
+        }
+        Query query = parser.inParentheses(this::query);
+        if (in().peekKeyword("search") || in().peekKeyword("cycle")) {
+            throw in().unsupported("SEARCH or CYCLE in a recursive query");
+        }
+        return new Query.CommonTable(name, columns, query);
+    }
+
+    private Query clauses(List<Query.CommonTable> with, boolean recursive, Query inner) {
+        List<Query.SortItem> order = orderBy();
+        Node limit = null;
+        Node offset = null;
+        boolean withTies = false;
+        while (true) {
+            if (limit == null && in().acceptKeyword("limit")) {
+                limit = in().acceptKeyword("all") ? Node.NULL : parser.expression();
+            } else if (offset == null && in().acceptKeyword("offset")) {
+                offset = parser.expression();
+                acceptRows();
+            } else if (limit == null
+                    && (in().acceptKeywords("fetch", "first") || in().acceptKeywords("fetch", "next"))) {
+                limit = in().peekKeyword("row") || in().peekKeyword("rows")
+                        ? new Node.Numeral("1")
+                        : parser.expression();
+                acceptRows();
+                withTies = in().acceptKeywords("with", "ties");
+                if (!withTies) {
+                    in().expectKeyword("only");
+                }
+            } else if (in().peekKeyword("for") && !in().acceptKeywords("for", "read", "only")) {
+                throw in().unsupported("row locking with FOR UPDATE or FOR SHARE");
+            } else {
+                break;
+            }
+        }
+        if (with.isEmpty() && order.isEmpty() && limit == null && offset == null) {
+            return inner;
+        }
+        boolean bare =
+                inner.with().isEmpty() && inner.order().isEmpty() && inner.limit() == null && inner.offset() == null;
+        return new Query(
+                with, recursive, bare ? inner.body() : new Query.Nested(inner), order, limit, offset, withTies);
+    }
+
+    private void acceptRows() {
+        if (!in().acceptKeyword("rows")) {
+            in().acceptKeyword("row");
+        }
+    }
+
+    List<Query.SortItem> orderBy() {
+        return in().acceptKeywords("order", "by") ? in().commaSeparated(this::sortItem) : List.of();
+    }
+
+    private Query.SortItem sortItem() {
+        Node value = parser.expression();
+        if (in().peekKeyword("using")) {
+            throw in().unsupported("ORDER BY with USING");
+        }
+        boolean descending = !in().acceptKeyword("asc") && in().acceptKeyword("desc");
+        boolean nullsFirst =
+                in().acceptKeywords("nulls", "first") || (!in().acceptKeywords("nulls", "last") && descending);
+        return new Query.SortItem(value, descending, nullsFirst);
+    }
+
+    private Query unions() {
+        return combinations(this::intersections, SetOperator.UNION, SetOperator.EXCEPT);
+    }
+
+    private Query intersections() {
+        return combinations(this::primary, SetOperator.INTERSECT);
+    }
+
+    private Query combinations(Supplier<Query> operand, SetOperator... operators) {
+        Query left = operand.get();
+        for (var operator = parser.accept(operators); operator.isPresent(); operator = parser.accept(operators)) {
+            parser.deepen();
+            boolean all = !in().acceptKeyword("distinct") && in().acceptKeyword("all");
+            left = Query.of(new Query.Combination(operator.get(), all, left, operand.get()));
+        }
+        return left;
+    }
+
+    private Query primary() {
+        if (in().peekSymbol("(")) {
+            return parser.inParentheses(this::query);
+        }
+        if (in().acceptKeyword("values")) {
+            return Query.of(new Query.Values(in().commaSeparated(() -> in().parenthesized(parser::expression))));
+        }
+        if (in().acceptKeyword("table")) {
+            List<Query.Target> all = List.of(new Query.Target(new Node.Star(List.of()), null));
+            return Query.of(new Query.Select(
+                    false, List.of(), all, List.of(parser.sources.source()), null, List.of(), null, Map.of()));
+        }
+        if (Stream.of("insert", "update", "delete", "merge").anyMatch(in()::peekKeyword)) {
+            String command = Ascii.toUpperCase(in().peek().text());
+            throw new PgException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " in a read-only transaction");
+        }
+        in().expectKeyword("select");
+        return Query.of(select());
+    }
+
+    private Query.Select select() {
+        boolean distinct = !in().acceptKeyword("all") && in().acceptKeyword("distinct");
+        List<Node> distinctOn =
+                distinct && in().acceptKeyword("on") ? in().parenthesized(parser::expression) : List.of();
+        boolean noTargets = in().peekKeyword("from") || in().atEnd();
+        List<Query.Target> targets = noTargets ? List.of() : in().commaSeparated(this::target);
+        if (in().peekKeyword("into")) {
+            throw in().unsupported("SELECT INTO");
+        }
+        List<Source> from = in().acceptKeyword("from") ? parser.sources.list() : List.of();
+        Node where = in().acceptKeyword("where") ? parser.expression() : null;
+        List<List<Node>> groupingSets = in().acceptKeywords("group", "by") ? groupBy() : List.of();
+        Node having = in().acceptKeyword("having") ? parser.expression() : null;
+        return new Query.Select(
+                distinct && distinctOn.isEmpty(), distinctOn, targets, from, where, groupingSets, having, windows());
+    }
+
+    private Query.Target target() {
+        if (in().acceptSymbol("*")) {
+            return new Query.Target(new Node.Star(List.of()), null);
+        }
+        Node value = parser.expression();
+        return new Query.Target(value, in().acceptKeyword("as") || in().peekName() ? in().expectIdentifier() : null);
+    }
+
+    private Map<String, Node.Window> windows() {
+        Map<String, Node.Window> windows = new LinkedHashMap<>();
+        if (in().acceptKeyword("window")) {
+            do {
+                String name = in().expectName();
+                in().expectKeyword("as");
+                if (windows.put(name, parser.calls.window()) != null) {
+                    throw new PgException(SqlState.WINDOWING_ERROR, "window \"" + name + "\" is already defined");
+                }
+            } while (in().acceptSymbol(","));
+        }
+        return windows;
+    }
+
+    /** Multiplies ROLLUP, CUBE and GROUPING SETS out into the sets that they stand for. */
+    private List<List<Node>> groupBy() {
+        if (in().peekKeyword("distinct")) {
+            throw in().unsupported("GROUP BY DISTINCT");
+        }
+        in().acceptKeyword("all");
+        return product(in().commaSeparated(this::groupingItem));
+    }
+
+    private List<List<Node>> groupingItem() {
+        if (in().acceptKeywords("grouping", "sets")) {
+            return concat(parser.nested(() -> in().parenthesized(this::groupingItem)));
+        }
+        if (in().peek(1).isSymbol("(") && in().acceptKeyword("rollup")) {
+            List<List<Node>> parts = in().parenthesized(this::groupingSet);
+            return IntStream.rangeClosed(0, parts.size())
+                    .mapToObj(dropped -> concat(parts.subList(0, parts.size() - dropped)))
+                    .toList();
+        }
+        if (in().peek(1).isSymbol("(") && in().acceptKeyword("cube")) {
+            return product(in().parenthesized(() -> List.of(groupingSet(), List.<Node>of())));
+        }
+        return List.of(groupingSet());
+    }
+
+    private List<Node> groupingSet() {
+        if (in().peek(1).isSymbol(")") && in().acceptSymbol("(")) {
+            in().expectSymbol(")");
+            return List.of();
+        }
+        Node value = parser.expression();
+        return value instanceof Node.Row row ? row.fields() : List.of(value);
+    }
+
+    private static List<List<Node>> product(List<List<List<Node>>> factors) {
+        if (factors.stream().mapToDouble(List::size).reduce(1, (a, b) -> a * b) > MAX_GROUPING_SETS) {
+            throw new PgException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "too many grouping sets present (maximum " + MAX_GROUPING_SETS + ")");
+        }
+        return Lists.cartesianProduct(factors).stream().map(QueryParser::concat).toList();
+    }
+
+    private static <T> List<T> concat(List<List<T>> lists) {
+        return lists.stream().flatMap(List::stream).toList();
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidewater.dialect.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An item of a FROM clause. */
+public sealed interface Source {
+    record Alias(String name, List<String> columns) {}
+
+    record Table(
+            @Nullable String schema, String name, @Nullable Alias alias, int offset) implements Source {}
+
+    record Derived(Query query, boolean lateral, @Nullable Alias alias) implements Source {}
+
+    record Function(Node call, boolean ordinality, @Nullable Alias alias) implements Source {}
+
+    record Join(JoinType type, Source left, Source right, Condition condition) implements Source {}
+
+    enum JoinType {
+        INNER,
+        LEFT,
+        RIGHT,
+        FULL
+    }
+
+    sealed interface Condition {}
+
+    record On(Node condition) implements Condition {}
+
+    record Using(List<String> columns) implements Condition {}
+
+    record Natural() implements Condition {}
+}

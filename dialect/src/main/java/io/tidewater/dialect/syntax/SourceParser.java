@@ -1,0 +1,132 @@
+package io.tidewater.dialect.syntax;
+
+import io.tidewater.dialect.syntax.Source.JoinType;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the items of a FROM clause. */
+final class SourceParser {
+    private final Parser parser;
+
+    SourceParser(Parser parser) {
+        this.parser = parser;
+    }
+
+    private TokenCursor in() {
+        return parser.in;
+    }
+
+    List<Source> list() {
+        return parser.nested(() -> in().commaSeparated(() -> {
+            parser.deepen();
+            return source();
+        }));
+    }
+
+    Source source() {
+        return parser.nested(this::joins);
+    }
+
+    private Source joins() {
+        Source left = primary();
+        while (true) {
+            if (in().acceptKeywords("cross", "join")) {
+                left = new Source.Join(JoinType.INNER, left, primary(), new Source.On(new Node.Truth(true)));
+            } else if (in().acceptKeyword("natural")) {
+                left = new Source.Join(
+                        joinType().orElseThrow(in()::syntaxError), left, primary(), new Source.Natural());
+            } else {
+                Optional<JoinType> type = joinType();
+                if (type.isEmpty()) {
+                    return left;
+                }
+                // In "a JOIN b JOIN c ON x ON y", the right side takes every join that comes before this one's ON.
+                left = new Source.Join(type.get(), left, source(), condition());
+            }
+            parser.deepen();
+        }
+    }
+
+    private Optional<JoinType> joinType() {
+        if (in().acceptKeyword("join")) {
+            return Optional.of(JoinType.INNER);
+        }
+        Optional<JoinType> type = parser.accept(JoinType.values());
+        if (type.isPresent()) {
+            in().acceptKeyword("outer");
+            in().expectKeyword("join");
+        }
+        return type;
+    }
+
+    private Source.Condition condition() {
+        if (in().acceptKeyword("using")) {
+            return new Source.Using(in().parenthesized(in()::expectName));
+        }
+        in().expectKeyword("on");
+        return new Source.On(parser.expression());
+    }
+
+    private Source primary() {
+        boolean lateral = in().acceptKeyword("lateral");
+        if (in().acceptSymbol("(")) {
+            if (parser.peekQuery()) {
+                Query query = parser.queries.query();
+                in().expectSymbol(")");
+                return new Source.Derived(query, lateral, alias());
+            }
+            Source joins = source();
+            in().expectSymbol(")");
+            if (alias() != null) {
+                throw in().unsupported("an alias for a join");
+            }
+            return joins;
+        }
+        if (in().peekKeyword("rows") && in().peek(1).isKeyword("from")) {
+            throw in().unsupported("ROWS FROM");
+        }
+        boolean isCall = in().peek(1).isSymbol("(")
+                || (in().peek(1).isSymbol(".") && in().peek(3).isSymbol("("));
+        if (isCall || in().peekKeyword("current_user") || in().peekKeyword("current_schema")) {
+            return new Source.Function(parser.operands.operand(), in().acceptKeywords("with", "ordinality"), alias());
+        }
+        return table();
+    }
+
+    private Source table() {
+        in().acceptKeyword("only");
+        int offset = parser.offset();
+        String schema = null;
+        String name = in().expectName();
+        if (in().acceptSymbol(".")) {
+            schema = name;
+            name = in().expectIdentifier();
+        }
+        if (in().peekSymbol(".")) {
+            throw in().unsupported("a database name before a table's");
+        }
+        var table = new Source.Table(schema, name, alias(), offset);
+        if (in().peekKeyword("tablesample")) {
+            throw in().unsupported("TABLESAMPLE");
+        }
+        return table;
+    }
+
+    private Source.@Nullable Alias alias() {
+        if (!in().acceptKeyword("as") && !in().peekName()) {
+            return null;
+        }
+        String name = in().expectName();
+        return new Source.Alias(name, in().peekSymbol("(") ? in().parenthesized(this::aliasColumn) : List.of());
+    }
+
+    private String aliasColumn() {
+        String name = in().expectName();
+        if (in().peek().isIdentifier()) {
+            throw in().unsupported("a column definition list");
+        }
+        return name;
+    }
+}
