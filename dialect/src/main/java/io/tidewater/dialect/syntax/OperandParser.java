@@ -78,7 +78,7 @@ final class OperandParser {
             case "row" -> bracket ? new Node.Row(in().parenthesized(parser::expression)) : null;
             case "current_timestamp", "localtimestamp", "localtime", "current_time" ->
                 bracket
-                        ? Node.Call.of(word, offset, parser.inParentheses(parser::expression))
+                        ? Node.Call.of(word, offset, parser.<Node>inParentheses(parser::expression))
                         : Node.Call.of(word, offset);
             case "current_date",
                     "current_user",
