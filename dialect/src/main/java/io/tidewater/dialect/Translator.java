@@ -13,6 +13,9 @@ public final class Translator {
      * @throws PgException with PostgreSQL's SQLSTATE, or 0A000 for what is not known to give PostgreSQL's answer
      */
     public static Translation translate(String sql, List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
-        throw PgException.unsupported("SELECT");
+        if (!sql.isEmpty()) {
+            throw PgException.unsupported("SELECT");
+        }
+        return new Translation(sql, List.of(), List.of(), List.of(), false, _ -> new Binding(List.of(), List.of()));
     }
 }
