@@ -1,0 +1,50 @@
+package io.tidewater.consensus;
+
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/** Keeps from Ratis whatever {@link Admission} forbids, and its client and admin calls, which nobody needs. */
+record AdmissionGate(String peerService, Admission admission) implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        String service = call.getMethodDescriptor().getServiceName();
+        if (peerService.equals(service)) {
+            return next.startCall(call, headers);
+        }
+        if (!RaftServerProtocolServiceGrpc.SERVICE_NAME.equals(service) || admission.floor() == null) {
+            refuse(call, "This member has not been admitted since it started");
+            return new ServerCall.Listener<>() {};
+        }
+        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean refused;
+
+            @Override
+            public void onMessage(Q message) {
+                if (message instanceof RequestVoteRequestProto vote && !admission.allows(vote)) {
+                    refused = true;
+                    refuse(call, "The candidate may lack committed entries");
+                } else {
+                    super.onMessage(message);
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!refused) {
+                    super.onHalfClose();
+                }
+            }
+        };
+    }
+
+    private static void refuse(ServerCall<?, ?> call, String reason) {
+        call.close(Status.FAILED_PRECONDITION.withDescription(reason), new Metadata());
+    }
+}

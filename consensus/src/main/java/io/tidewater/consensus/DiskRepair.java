@@ -1,0 +1,190 @@
+package io.tidewater.consensus;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns a damaged disk into an old one, which {@link Admission} then makes safe: the log is cut before its first bad
+ * record, and a bad snapshot takes all state with it. A group of one has nobody to refill it, so there only a write
+ * that a crash tore is cut, unless the operator accepts the loss.
+ */
+final class DiskRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRepair.class);
+    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
+    private static final byte[] HEADER = {'R', 'a', 'f', 't', 'L', 'o', 'g', '1'};
+    private static final int SECTOR_BYTES = 512;
+
+    /** @param lastIndex -1 for the segment that was still being written */
+    private record Segment(Path file, long firstIndex, long lastIndex) {
+        boolean isOpen() {
+            return lastIndex < 0;
+        }
+    }
+
+    /** The sound start of a segment, and where the record after it claims to end. */
+    private record Scan(int records, int soundBytes, int badRecordEnd) {}
+
+    private final Path storage;
+    private final Path aside;
+    private final boolean mayLoseEntries;
+
+    DiskRepair(GroupConfig config, boolean acceptsLoss) {
+        this.storage = RatisSettings.storage(config);
+        this.aside = config.directory().resolveSibling("consensus.discarded");
+        this.mayLoseEntries = acceptsLoss || config.members().size() > 1;
+    }
+
+    /** Returns whether it found and removed damage that could explain why Ratis did not start. */
+    boolean mend(Exception failure) throws IOException {
+        if (Throwables.getCausalChain(failure).stream().anyMatch(DamagedSnapshotException.class::isInstance)) {
+            requireConsent("snapshot");
+            setStateAside();
+            return true;
+        }
+        List<Segment> segments = segments();
+        for (int i = 0; i < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            if (i > 0 && segment.firstIndex() != segments.get(i - 1).lastIndex() + 1) {
+                requireConsent("log before " + segment.file());
+                delete(segments.subList(i, segments.size()));
+                return true;
+            }
+            if (cutIfDamaged(segment, segments.subList(i + 1, segments.size()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Keeps one such copy for the operator, who may want to rescue something from it. */
+    void setStateAside() throws IOException {
+        LOG.warn("Moving this member's log and snapshot to {}; it will fetch them from its peers", aside);
+        FileUtils.deleteFully(aside);
+        Files.move(storage, aside);
+    }
+
+    private boolean cutIfDamaged(Segment segment, List<Segment> later) throws IOException {
+        byte[] bytes = Files.readAllBytes(segment.file());
+        Scan scan = scan(bytes);
+        boolean complete = segment.isOpen() || scan.records() == segment.lastIndex() - segment.firstIndex() + 1;
+        if (complete && isZero(bytes, scan.soundBytes(), bytes.length)) {
+            return false;
+        }
+        if (!segment.isOpen() || !looksTorn(bytes, scan)) {
+            requireConsent("log record %d in %s".formatted(segment.firstIndex() + scan.records(), segment.file()));
+        }
+        LOG.warn("Cutting the log before its damaged record {}", segment.firstIndex() + scan.records());
+        delete(later);
+        if (scan.records() == 0) {
+            Files.delete(segment.file());
+            return true;
+        }
+        try (var channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+            channel.truncate(scan.soundBytes()).force(true);
+        }
+        Files.move(segment.file(), segment.file().resolveSibling("log_inprogress_" + segment.firstIndex()));
+        return true;
+    }
+
+    /** After the header, each record is a varint length, an entry, and the CRC32C of both. */
+    private static Scan scan(byte[] bytes) throws IOException {
+        if (bytes.length < HEADER.length
+                || !ByteBuffer.wrap(bytes, 0, HEADER.length).equals(ByteBuffer.wrap(HEADER))) {
+            return new Scan(0, 0, Math.min(bytes.length, HEADER.length));
+        }
+        int records = 0;
+        int start = HEADER.length;
+        while (start < bytes.length && bytes[start] != 0) {
+            var input = CodedInputStream.newInstance(bytes, start, bytes.length - start);
+            long end;
+            try {
+                end = Integer.toUnsignedLong(input.readRawVarint32()) + start + input.getTotalBytesRead();
+            } catch (InvalidProtocolBufferException _) {
+                break;
+            }
+            if (end + Integer.BYTES > bytes.length) {
+                return new Scan(records, start, bytes.length);
+            }
+            var checksum = new CRC32C();
+            checksum.update(bytes, start, (int) end - start);
+            if ((int) checksum.getValue() != ByteBuffer.wrap(bytes).getInt((int) end)) {
+                return new Scan(records, start, (int) end + Integer.BYTES);
+            }
+            records++;
+            start = (int) end + Integer.BYTES;
+        }
+        return new Scan(records, start, Math.min(bytes.length, start + 1));
+    }
+
+    /** A crash leaves whole sectors of a record unwritten, and unwritten space reads as zeros. */
+    private static boolean looksTorn(byte[] bytes, Scan scan) {
+        int start = scan.soundBytes();
+        for (int sector = start - start % SECTOR_BYTES; sector < scan.badRecordEnd(); sector += SECTOR_BYTES) {
+            if (isZero(bytes, Math.max(sector, start), Math.min(sector + SECTOR_BYTES, bytes.length))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isZero(byte[] bytes, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (bytes[i] != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void requireConsent(String damaged) throws IOException {
+        if (!mayLoseEntries) {
+            throw new IOException(("The %s is damaged and no other node has a copy. Restore the disk, or start with"
+                            + " --accept-data-loss to drop it and all that followed")
+                    .formatted(damaged));
+        }
+    }
+
+    private static void delete(List<Segment> segments) throws IOException {
+        for (Segment segment : segments.reversed()) {
+            Files.delete(segment.file());
+        }
+    }
+
+    private List<Segment> segments() throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        Path directory = storage.resolve("current");
+        if (Files.isDirectory(directory)) {
+            try (Stream<Path> files = Files.list(directory)) {
+                for (Path file : files.toList()) {
+                    Matcher name = SEGMENT.matcher(file.getFileName().toString());
+                    if (name.matches()) {
+                        segments.add(
+                                name.group(1) != null
+                                        ? new Segment(file, Long.parseLong(name.group(1)), -1)
+                                        : new Segment(
+                                                file, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+                    }
+                }
+            }
+        }
+        segments.sort(Comparator.comparingLong(Segment::firstIndex));
+        return segments;
+    }
+}

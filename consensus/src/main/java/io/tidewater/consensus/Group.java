@@ -1,0 +1,17 @@
+package io.tidewater.consensus;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NodeSpec;
+import java.util.List;
+
+/** A set of nodes that vote together, each on its {@link NodeSpec#peerPort}. They all have the same role. */
+public record Group(ClusterConfig cluster, List<NodeSpec> members) {
+    public Group {
+        members = List.copyOf(members);
+    }
+
+    /** Unique to this role of this cluster, so that another group's disk or peer is never mistaken for ours. */
+    String name() {
+        return cluster.id() + "/" + members.getFirst().role();
+    }
+}

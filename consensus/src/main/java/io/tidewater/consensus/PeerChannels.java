@@ -1,0 +1,86 @@
+package io.tidewater.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidewater.base.Json;
+import io.tidewater.base.NodeSpec;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/** Connections to a group's members, apart from those of the log so that calls never queue behind entries. */
+final class PeerChannels implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RECONNECT_EVERY = Duration.ofMillis(100);
+
+    private final Map<PeerRpc, MethodDescriptor<byte[], byte[]>> methods = new EnumMap<>(PeerRpc.class);
+    private final Map<NodeSpec, ManagedChannel> channels = new HashMap<>();
+    private volatile long reconnectedAt = System.nanoTime();
+
+    PeerChannels(Group group) {
+        for (PeerRpc rpc : PeerRpc.values()) {
+            methods.put(rpc, rpc.method(group.name()));
+        }
+        for (NodeSpec member : group.members()) {
+            channels.put(
+                    member,
+                    NettyChannelBuilder.forAddress(member.host(), member.peerPort())
+                            .proxyDetector(_ -> null)
+                            .usePlaintext()
+                            .directExecutor()
+                            .disableRetry()
+                            .maxInboundMessageSize(PeerRpc.MAX_MESSAGE_BYTES)
+                            .build());
+        }
+    }
+
+    CompletableFuture<PeerStatus> status(NodeSpec member) {
+        return call(member, PeerRpc.STATUS, new byte[0], STATUS_TIMEOUT)
+                .thenApply(reply -> Json.parse(reply, PeerStatus.class));
+    }
+
+    CompletableFuture<byte[]> call(NodeSpec member, PeerRpc rpc, byte[] request, Duration timeout) {
+        var reply = new CompletableFuture<byte[]>();
+        var options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), MILLISECONDS);
+        var call = Objects.requireNonNull(channels.get(member)).newCall(methods.get(rpc), options);
+        ClientCalls.asyncUnaryCall(call, request, new StreamObserver<>() {
+            @Override
+            public void onNext(byte[] value) {
+                reply.complete(value);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                reconnectSoon();
+                reply.completeExceptionally(failure);
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        return reply;
+    }
+
+    /** Left alone, gRPC waits up to two minutes before it tries a restarted peer again. */
+    private void reconnectSoon() {
+        long now = System.nanoTime();
+        if (now - reconnectedAt > RECONNECT_EVERY.toNanos()) {
+            reconnectedAt = now;
+            channels.values().forEach(ManagedChannel::resetConnectBackoff);
+        }
+    }
+
+    @Override
+    public void close() {
+        channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+}

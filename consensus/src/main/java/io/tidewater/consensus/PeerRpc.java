@@ -1,0 +1,53 @@
+package io.tidewater.consensus;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+
+/** The calls that we serve on Ratis's port beside its own. Each maps bytes to bytes. */
+enum PeerRpc {
+    /** Returns the member's {@link PeerStatus}. */
+    STATUS,
+    /** Has the leader commit a fresh entry, and returns it as a {@link Floor}. */
+    VOUCH,
+    COMMAND,
+    QUERY;
+
+    static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+    /** The group's name is part of the service's, so another group on this port answers nothing. */
+    static String service(String group) {
+        return "tidewater." + RatisSettings.groupId(group).getUuid();
+    }
+
+    MethodDescriptor<byte[], byte[]> method(String group) {
+        return MethodDescriptor.newBuilder(Bytes.INSTANCE, Bytes.INSTANCE)
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(
+                        MethodDescriptor.generateFullMethodName(service(group), name().toLowerCase(Locale.ROOT)))
+                .build();
+    }
+
+    private enum Bytes implements MethodDescriptor.Marshaller<byte[]> {
+        INSTANCE;
+
+        @Override
+        public InputStream stream(byte[] value) {
+            return new ByteArrayInputStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream stream) {
+            try {
+                byte[] value = new byte[stream.available()];
+                stream.readNBytes(value, 0, value.length);
+                return value;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

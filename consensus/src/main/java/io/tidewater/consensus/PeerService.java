@@ -1,0 +1,67 @@
+package io.tidewater.consensus;
+
+import io.tidewater.base.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/** Serves the calls of {@link PeerRpc}. */
+final class PeerService {
+    private static final Executor QUERIES = Thread::startVirtualThread;
+
+    private final StateMachine machine;
+    private final MachineAdapter adapter;
+    private final Supplier<PeerStatus> status;
+
+    PeerService(StateMachine machine, MachineAdapter adapter, Supplier<PeerStatus> status) {
+        this.machine = machine;
+        this.adapter = adapter;
+        this.status = status;
+    }
+
+    ServerServiceDefinition definition(String group) {
+        var service = ServerServiceDefinition.builder(PeerRpc.service(group));
+        for (PeerRpc rpc : PeerRpc.values()) {
+            service.addMethod(
+                    rpc.method(group), ServerCalls.asyncUnaryCall((request, reply) -> serve(rpc, request, reply)));
+        }
+        return service.build();
+    }
+
+    private void serve(PeerRpc rpc, byte[] request, StreamObserver<byte[]> reply) {
+        CompletableFuture<byte[]> answer;
+        try {
+            answer = answer(rpc, request);
+        } catch (IOException | RuntimeException e) {
+            answer = CompletableFuture.failedFuture(e);
+        }
+        var _ = answer.whenComplete((value, failure) -> {
+            if (failure == null) {
+                reply.onNext(value);
+                reply.onCompleted();
+            } else {
+                reply.onError(
+                        Status.UNAVAILABLE.withDescription(failure.getMessage()).asException());
+            }
+        });
+    }
+
+    private CompletableFuture<byte[]> answer(PeerRpc rpc, byte[] request) throws NotLeaderException {
+        return switch (rpc) {
+            case STATUS -> CompletableFuture.completedFuture(Json.bytes(status.get()));
+            case VOUCH -> leadership().vouch().thenApply(Json::bytes);
+            case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
+            case QUERY -> leadership().confirm().thenApplyAsync(_ -> machine.query(request), QUERIES);
+        };
+    }
+
+    private TermLeadership leadership() throws NotLeaderException {
+        return adapter.leadership().orElseThrow(() -> new NotLeaderException("This member does not lead", false));
+    }
+}

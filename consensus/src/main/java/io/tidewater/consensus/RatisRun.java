@@ -1,0 +1,243 @@
+package io.tidewater.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a member's Ratis server, from its start, unadmitted, until it is closed or fails. */
+final class RatisRun implements Admission.Local, AutoCloseable {
+    /** A follower that has been silent this long no longer holds back snapshots and purging. */
+    private static final Duration FOLLOWER_PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration LEADERLESS_PATIENCE = Duration.ofSeconds(2);
+
+    private final GroupConfig config;
+    private final BooleanSupplier acceptsLoss;
+    private final RaftGroupId group;
+    private final Snapshots snapshots;
+    private final MachineAdapter adapter;
+    private final Admission admission;
+    private final RaftServer server;
+    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private volatile RaftServer.@Nullable Division division;
+    private long ledAt = System.nanoTime();
+    private long latestLabel = -1;
+    private long previousLabel = -1;
+
+    RatisRun(GroupConfig config, StateMachine machine, PeerChannels peers, BooleanSupplier acceptsLoss)
+            throws IOException {
+        this.config = config;
+        this.acceptsLoss = acceptsLoss;
+        this.group = RatisSettings.groupId(config.name());
+        this.snapshots = new Snapshots(config, machine);
+        this.adapter = new MachineAdapter(config, machine, snapshots, peers, this::fail);
+        this.admission = new Admission(config, peers, this);
+        var parameters = new Parameters();
+        var service = new PeerService(machine, adapter, this::status).definition(config.name());
+        var gate = new AdmissionGate(PeerRpc.service(config.name()), admission);
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (builder, _) -> builder.addService(service).intercept(gate));
+        new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail).addTo(parameters);
+        this.server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(config.self().name()))
+                .setGroup(RatisSettings.group(config))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(adapter)
+                .setProperties(RatisSettings.properties(config))
+                .setParameters(parameters)
+                .build();
+    }
+
+    void start() throws IOException {
+        server.start();
+        RaftServer.Division started = server.getDivision(group);
+        division = started;
+        adapter.attach(started);
+    }
+
+    private RaftServer.Division division() {
+        return Objects.requireNonNull(division, "The member is still starting");
+    }
+
+    private void fail(Throwable cause) {
+        failure.compareAndSet(null, cause);
+    }
+
+    /** Throws if the run has failed, and otherwise keeps leadership events flowing. */
+    void supervise() throws IOException {
+        Throwable cause = failure.get();
+        if (cause != null) {
+            throw cause instanceof IOException io ? io : new IOException(cause);
+        }
+        if (!division().getInfo().isAlive()) {
+            throw new IOException("Ratis has stopped");
+        }
+        if (adapter.reconcileLeadership()) {
+            server.transferLeadership(
+                    new TransferLeadershipRequest(ClientId.randomId(), server.getId(), group, 0, null, 1000));
+        }
+    }
+
+    /** Seeks a floor while this member has none, or has long been without a leader. Blocks on silent peers. */
+    void seekAdmission() {
+        if (admission.floor() != null && division().getInfo().getLeaderId() != null) {
+            ledAt = System.nanoTime();
+        } else if (admission.floor() == null || System.nanoTime() - ledAt > LEADERLESS_PATIENCE.toNanos()) {
+            try {
+                admission.attempt();
+                ledAt = System.nanoTime();
+            } catch (IOException e) {
+                fail(e);
+            }
+        }
+    }
+
+    /**
+     * Takes a snapshot when one is due, and purges up to the one before it, so that a short absence needs no snapshot.
+     * Both wait for a follower that is catching up: it may be reading the files, and will need the entries.
+     */
+    void compactLog() throws IOException {
+        if (division().getInfo().isLeader() && followers.values().stream().anyMatch(this::isCatchingUp)) {
+            return;
+        }
+        snapshots.takeIfDue();
+        SnapshotInfo latest = snapshots.getLatestSnapshot();
+        if (latest != null && latest.getIndex() != latestLabel) {
+            previousLabel = latestLabel;
+            latestLabel = latest.getIndex();
+            var _ = division().getRaftLog().purge(previousLabel);
+        }
+    }
+
+    private boolean isCatchingUp(FollowerInfo follower) {
+        return follower.getMatchIndex() < latestLabel
+                && follower.getLastRpcResponseTime().elapsedTimeMs() < FOLLOWER_PATIENCE.toMillis();
+    }
+
+    @Override
+    public PeerStatus status() {
+        RaftServer.Division local = division();
+        LogPosition log = LogPosition.of(local.getRaftLog().getLastEntryTermIndex());
+        SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+        if (snapshot != null && snapshot.getIndex() > log.index()) {
+            log = LogPosition.of(snapshot.getTermIndex());
+        }
+        // The floor is read first: the term was raised before it was set.
+        Floor floor = admission.floor();
+        long term = Math.max(local.getInfo().getCurrentTerm(), log.term());
+        return new PeerStatus(term, log, floor, adapter.leadership().isPresent(), acceptsLoss.getAsBoolean());
+    }
+
+    /** Ratis has no setter, but adopts the term of any candidate, here a made-up one whose log is empty. */
+    @Override
+    public void raiseTerm(long term) throws IOException {
+        if (division().getInfo().getCurrentTerm() >= term) {
+            return;
+        }
+        server.requestVote(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group))
+                        .setRequestorId(ByteString.copyFromUtf8(
+                                config.others().getFirst().name()))
+                        .setReplyId(server.getId().toByteString()))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndex.PROTO_DEFAULT.toProto())
+                .build());
+        if (division().getInfo().getCurrentTerm() < term) {
+            throw new IOException("Ratis did not adopt term " + term);
+        }
+    }
+
+    Optional<Leadership> leadership() {
+        return adapter.leadership().map(Leadership.class::cast);
+    }
+
+    Optional<Entry> read(long fromIndex) throws IOException {
+        RaftLog log = division().getRaftLog();
+        for (long index = Math.max(fromIndex, 1); index <= adapter.applied().index(); index++) {
+            LogEntryProto logged;
+            try {
+                logged = log.get(index);
+            } catch (RaftLogIOException e) {
+                if (index >= log.getStartIndex()) {
+                    fail(e);
+                }
+                throw e;
+            }
+            if (logged == null) {
+                throw new IOException("Entry %d has been purged from the log".formatted(index));
+            }
+            Entry entry = MachineAdapter.toEntry(logged);
+            if (entry != null) {
+                return Optional.of(entry);
+            }
+        }
+        return Optional.empty();
+    }
+
+    boolean hasCaughtUp() {
+        Floor floor = admission.floor();
+        return floor != null
+                && division().getInfo().getLeaderId() != null
+                && adapter.applied().reaches(floor.log())
+                && adapter.applied().term() >= floor.term();
+    }
+
+    ReplicaStatus report() {
+        RaftPeerId leader = division().getInfo().getLeaderId();
+        return new ReplicaStatus(
+                adapter.leadership().isPresent(),
+                leader == null ? null : leader.toString(),
+                division().getInfo().getCurrentTerm(),
+                adapter.applied().index(),
+                problems(leader != null));
+    }
+
+    private List<String> problems(boolean hasLeader) {
+        if (admission.floor() == null) {
+            return List.of(("cannot tell whether its disk is current until %s answer(s); start them, or if they are"
+                            + " lost for good, start this node with --accept-data-loss")
+                    .formatted(String.join(", ", admission.silent())));
+        }
+        if (!hasLeader) {
+            return List.of("has no leader: a majority of its group is down, cut off or electing");
+        }
+        return hasCaughtUp() ? List.of() : List.of("is catching up with its group's leader");
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            adapter.detach();
+        } finally {
+            server.close();
+            snapshots.suspend();
+        }
+    }
+}

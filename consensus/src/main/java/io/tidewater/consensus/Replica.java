@@ -1,0 +1,192 @@
+package io.tidewater.consensus;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a Raft group. It trusts its disk only as far as {@link Admission} allows, and restarts itself after a
+ * failure such as a full disk or a damaged record.
+ */
+public final class Replica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Duration RESTART_PAUSE = Duration.ofSeconds(1);
+
+    private final GroupConfig config;
+    private final StateMachine machine;
+    private final PeerChannels peers;
+    private final ScheduledExecutorService chores;
+    private volatile @Nullable RatisRun run;
+    private volatile boolean acceptsLoss;
+    private volatile String stopCause = "is starting";
+    private volatile @Nullable String snapshotProblem;
+    private long stoppedAt;
+
+    private Replica(GroupConfig config, StateMachine machine) {
+        this.config = config;
+        this.machine = machine;
+        this.acceptsLoss = config.acceptDataLoss();
+        this.peers = new PeerChannels(config.group());
+        this.chores = Executors.newScheduledThreadPool(
+                3, Thread.ofPlatform().daemon().name("replica-", 0).factory());
+    }
+
+    /** Restores the state machine and starts to listen. It does not wait for peers or for a leader. */
+    public static Replica start(GroupConfig config, StateMachine machine) throws IOException {
+        ExitUtils.disableSystemExit();
+        var replica = new Replica(config, machine);
+        try {
+            replica.run = replica.startRun();
+        } catch (IOException | RuntimeException e) {
+            replica.close();
+            throw e;
+        }
+        replica.every(Duration.ofMillis(20), replica::supervise);
+        replica.every(Duration.ofMillis(50), () -> replica.current().ifPresent(RatisRun::seekAdmission));
+        replica.every(Duration.ofMillis(200), replica::compactLog);
+        return replica;
+    }
+
+    /** Present while this member leads and has applied all earlier terms. */
+    public Optional<Leadership> leadership() {
+        return current().flatMap(RatisRun::leadership);
+    }
+
+    /**
+     * The first applied entry at or after an index, or nothing if there is none yet. Recent entries come from memory.
+     *
+     * @throws IOException if the entry has been purged or is damaged, or the replica is restarting
+     */
+    public Optional<Entry> read(long fromIndex) throws IOException {
+        return current()
+                .orElseThrow(() -> new IOException("The replica " + stopCause))
+                .read(fromIndex);
+    }
+
+    public ReplicaStatus status() {
+        ReplicaStatus status = current()
+                .map(RatisRun::report)
+                .orElseGet(() -> new ReplicaStatus(false, null, 0, 0, List.of(stopCause)));
+        String problem = snapshotProblem;
+        return problem == null || !status.problems().isEmpty()
+                ? status
+                : new ReplicaStatus(
+                        status.leading(), status.leader(), status.term(), status.appliedIndex(), List.of(problem));
+    }
+
+    private Optional<RatisRun> current() {
+        return Optional.ofNullable(run);
+    }
+
+    private RatisRun startRun() throws IOException {
+        Files.createDirectories(config.directory());
+        requireFreePort();
+        var repair = new DiskRepair(config, acceptsLoss);
+        while (true) {
+            RatisRun started = null;
+            try {
+                started = new RatisRun(config, machine, peers, () -> acceptsLoss);
+                started.start();
+                return started;
+            } catch (IOException | RuntimeException e) {
+                if (started != null) {
+                    started.close();
+                }
+                if (!repair.mend(e)) {
+                    throw new IOException("Cannot open the log in %s: %s".formatted(config.directory(), reason(e)), e);
+                }
+            }
+        }
+    }
+
+    /** Ratis reports a taken port only after it has loaded the log, and then leaves threads behind. */
+    private void requireFreePort() throws IOException {
+        try (var probe = new ServerSocket()) {
+            probe.bind(new InetSocketAddress(config.self().host(), config.self().peerPort()));
+        } catch (IOException e) {
+            throw new IOException(
+                    "Cannot listen on port %d: %s".formatted(config.self().peerPort(), e.getMessage()), e);
+        }
+    }
+
+    private void supervise() {
+        RatisRun running = run;
+        try {
+            if (running != null) {
+                running.supervise();
+                if (acceptsLoss && running.hasCaughtUp()) {
+                    acceptsLoss = false; // The operator allowed one loss, not all future ones.
+                }
+            } else if (System.nanoTime() - stoppedAt > RESTART_PAUSE.toNanos()) {
+                run = startRun();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.error("The replica stopped and will restart", e);
+            stopCause = "is restarting after a failure: " + reason(e);
+            stop(e);
+            stoppedAt = System.nanoTime();
+        }
+    }
+
+    private void stop(@Nullable Exception cause) {
+        RatisRun running = run;
+        run = null;
+        try {
+            if (running != null) {
+                running.close();
+            }
+            if (cause instanceof Admission.SupersededException) {
+                new DiskRepair(config, true).setStateAside();
+            }
+        } catch (IOException e) {
+            LOG.warn("The replica did not stop cleanly", e);
+        }
+    }
+
+    private void compactLog() {
+        try {
+            RatisRun running = run;
+            if (running != null) {
+                running.compactLog();
+            }
+            snapshotProblem = null;
+        } catch (IOException | RuntimeException e) {
+            snapshotProblem = "cannot write a snapshot, so its log grows: " + reason(e);
+        }
+    }
+
+    private static String reason(Throwable failure) {
+        return String.valueOf(Throwables.getRootCause(failure).getMessage());
+    }
+
+    private void every(Duration pause, Runnable chore) {
+        Runnable guarded = () -> {
+            try {
+                chore.run();
+            } catch (RuntimeException e) {
+                LOG.warn("A replica's chore failed and will run again", e);
+            }
+        };
+        var _ = chores.scheduleWithFixedDelay(guarded, 0, pause.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        chores.close();
+        stopCause = "is closed";
+        stop(null);
+        peers.close();
+    }
+}

@@ -1,0 +1,183 @@
+package io.tidewater.consensus;
+
+import io.tidewater.base.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine's snapshots, each a directory named for its label, {@code term_index}.
+ *
+ * <p>A label is usually older than the state beside it: it stays below {@link StateMachine#oldestNeededIndex}. Ratis
+ * sends a laggard the snapshot and then all entries after the label, so the laggard ends up with the held log too.
+ */
+final class Snapshots implements StateMachineStorage {
+    private static final int MARKS_PER_SNAPSHOT = 16;
+
+    /** A position that could become a label, and the bytes of log applied through it. */
+    private record Mark(LogPosition position, long bytes) {}
+
+    private final StateMachine machine;
+    private final long everyBytes;
+    private final Path directory;
+    private final Path staging;
+    private final Object writing = new Object();
+    private final Deque<Mark> marks = new ArrayDeque<>();
+    private volatile @Nullable SnapshotInfo latest;
+    private boolean suspended;
+    private long appliedBytes;
+    private long markedBytes;
+    private long labelledBytes;
+
+    Snapshots(GroupConfig config, StateMachine machine) {
+        this.machine = machine;
+        this.everyBytes = config.snapshotEveryBytes();
+        this.directory = RatisSettings.storage(config).resolve("sm");
+        this.staging = RatisSettings.storage(config).resolve("tmp");
+    }
+
+    /** Loads the newest snapshot into the state machine, and returns the index that its state has reached. */
+    long restore() throws IOException {
+        synchronized (writing) {
+            Files.createDirectories(directory);
+            Optional<Path> newest = children(directory).stream()
+                    .filter(child -> child.getFileName().toString().matches("\\d+_\\d+"))
+                    .max(Comparator.comparing(Snapshots::label));
+            if (newest.isPresent()) {
+                for (Path file : files(newest.get())) {
+                    if (file.toString().endsWith(".md5")) { // Ratis leaves one beside each file that it received.
+                        Files.delete(file);
+                    }
+                }
+                sync(newest.get());
+                publish(newest.get());
+            }
+            FileUtils.deleteFully(staging);
+            synchronized (marks) {
+                marks.clear();
+                labelledBytes = appliedBytes;
+            }
+            suspended = false;
+            return machine.restore(newest.orElse(null));
+        }
+    }
+
+    /** Waits for a snapshot in progress, and takes no other before the next restore. */
+    void suspend() {
+        synchronized (writing) {
+            suspended = true;
+        }
+    }
+
+    void onApplied(LogPosition position, int bytes) {
+        synchronized (marks) {
+            appliedBytes += bytes;
+            if (appliedBytes - markedBytes >= everyBytes / MARKS_PER_SNAPSHOT) {
+                markedBytes = appliedBytes;
+                marks.add(new Mark(position, appliedBytes));
+            }
+        }
+    }
+
+    /** Takes a snapshot if that frees enough log. */
+    void takeIfDue() throws IOException {
+        synchronized (writing) {
+            Mark mark = suspended ? null : dueMark();
+            if (mark == null) {
+                return;
+            }
+            Path written = staging.resolve("writing");
+            FileUtils.deleteFully(written);
+            Files.createDirectories(staging);
+            machine.writeSnapshot(written);
+            sync(written);
+            Path named = directory.resolve(
+                    mark.position().term() + "_" + mark.position().index());
+            publish(Files.move(written, named));
+            synchronized (marks) {
+                labelledBytes = mark.bytes();
+            }
+        }
+    }
+
+    private @Nullable Mark dueMark() {
+        long needed = machine.oldestNeededIndex();
+        synchronized (marks) {
+            Mark newest = null;
+            while (!marks.isEmpty() && marks.getFirst().position().index() < needed) {
+                newest = marks.removeFirst();
+            }
+            if (newest == null) {
+                return null;
+            }
+            marks.addFirst(newest);
+            return newest.bytes() - labelledBytes >= everyBytes ? newest : null;
+        }
+    }
+
+    private void publish(Path snapshot) throws IOException {
+        DurableFiles.sync(directory);
+        List<FileInfo> files =
+                files(snapshot).stream().map(file -> new FileInfo(file, null)).toList();
+        LogPosition label = label(snapshot);
+        latest = new FileListSnapshotInfo(files, label.term(), label.index());
+        for (Path other : children(directory)) {
+            if (!other.equals(snapshot)) {
+                FileUtils.deleteFully(other);
+            }
+        }
+    }
+
+    private static LogPosition label(Path snapshot) {
+        String[] parts = snapshot.getFileName().toString().split("_", 2);
+        return new LogPosition(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+    }
+
+    private static void sync(Path tree) throws IOException {
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path path : paths.toList()) {
+                DurableFiles.sync(path);
+            }
+        }
+    }
+
+    private static List<Path> files(Path tree) throws IOException {
+        try (Stream<Path> paths = Files.walk(tree)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    private static List<Path> children(Path parent) throws IOException {
+        try (Stream<Path> paths = Files.list(parent)) {
+            return paths.toList();
+        }
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        return latest;
+    }
+
+    @Override
+    public void init(RaftStorage storage) {}
+
+    @Override
+    public void format() {}
+
+    @Override
+    public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+}

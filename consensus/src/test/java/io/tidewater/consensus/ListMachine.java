@@ -1,0 +1,75 @@
+package io.tidewater.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Remembers the first word of every entry. */
+final class ListMachine implements StateMachine {
+    record Saved(long index, List<String> words) {}
+
+    private final List<String> words = new ArrayList<>();
+    private long index;
+    volatile long hold = Long.MAX_VALUE;
+    volatile boolean restoredSnapshot;
+    volatile boolean failNextApply;
+
+    synchronized List<String> words() {
+        return List.copyOf(words);
+    }
+
+    static String word(Entry entry) {
+        return UTF_8.decode(entry.data()).toString().strip();
+    }
+
+    @Override
+    public synchronized long restore(Path snapshot) throws IOException {
+        Saved saved = new Saved(0, List.of());
+        if (snapshot != null) {
+            try {
+                saved = Json.parse(Files.readAllBytes(snapshot.resolve("nested/words")), Saved.class);
+            } catch (UncheckedIOException e) {
+                throw new DamagedSnapshotException("Not JSON", e);
+            }
+            restoredSnapshot = true;
+        }
+        words.clear();
+        words.addAll(saved.words());
+        index = saved.index();
+        return index;
+    }
+
+    @Override
+    public synchronized byte[] apply(Entry entry) throws IOException {
+        if (failNextApply) {
+            failNextApply = false;
+            throw new IOException("No space left on device");
+        }
+        index = entry.index();
+        words.add(word(entry));
+        return query(new byte[0]);
+    }
+
+    @Override
+    public synchronized byte[] query(byte[] request) {
+        return Integer.toString(words.size()).getBytes(UTF_8);
+    }
+
+    @Override
+    public synchronized void writeSnapshot(Path directory) throws IOException {
+        Files.createDirectories(directory.resolve("nested"));
+        Files.createFile(directory.resolve("empty"));
+        Files.write(directory.resolve("nested/words"), Json.bytes(new Saved(index, words)));
+    }
+
+    @Override
+    public long oldestNeededIndex() {
+        return hold;
+    }
+}

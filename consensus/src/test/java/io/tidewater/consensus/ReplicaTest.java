@@ -1,0 +1,154 @@
+package io.tidewater.consensus;
+
+import static io.tidewater.testkit.Eventually.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.testkit.TestNodes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaTest {
+    private static final long RARELY = 1L << 30;
+    private static final long OFTEN = 64 << 10;
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void pipelinedAppendsCommitInOrderAndSurviveARestart(int size) throws IOException {
+        try (var group = new TestGroup(directory, size, RARELY)) {
+            group.startAll();
+            group.write(3000);
+            group.awaitAgreement();
+            group.close();
+            group.startAll();
+            assertThat(readAll(group.replicas[0], 0)).isEqualTo(group.acknowledged);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aResignedLeadershipAppendsNothingAndALaterTermFollows(int size) throws IOException {
+        try (var group = new TestGroup(directory, size, RARELY)) {
+            group.startAll();
+            Leadership old = group.leadership();
+            old.resign();
+            assertThat(group.leadership().term()).isGreaterThan(old.term());
+            assertThatThrownBy(() -> old.append(TestGroup.entry("late")).join())
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            NotLeaderException.class,
+                            e -> assertThat(e.mayCommit()).isFalse());
+            group.write(5);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aLeaderWithoutAMajorityConfirmsNothingThoughNothingWasCommittedSince() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            int leader = group.leader();
+            Leadership leadership = group.leadership();
+            group.stop(group.after(leader, 1), group.after(leader, 2));
+            assertThatThrownBy(() -> leadership.confirm().join()).hasCauseInstanceOf(NotLeaderException.class);
+        }
+    }
+
+    @Test
+    void aClientFollowsTheLeader() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY);
+                var client = new GroupClient(group.group)) {
+            group.startAll();
+            Duration patience = Duration.ofSeconds(60);
+            assertThat(client.command("a".getBytes(UTF_8), patience))
+                    .asString(UTF_8)
+                    .isEqualTo("1");
+            group.stop(group.leader());
+            assertThat(client.query(new byte[0], patience)).asString(UTF_8).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aMemberThatCaughtUpFromASnapshotStillHoldsTheNeededLog() throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.hold = 600;
+            group.startAll();
+            int leader = group.leader();
+            long first = group.write(1);
+            while (group.acknowledged.size() < 1000) {
+                group.write(100);
+                group.awaitAgreement();
+                Replica replica = group.replicas[leader];
+                long applied = replica.status().appliedIndex();
+                if (applied > 200 && applied < 600) {
+                    until("a snapshot is taken", () -> hasSnapshotAfter(group, leader, applied - 80));
+                }
+            }
+            until("the log's start is purged", () -> !canRead(group.replicas[leader], first));
+            int wiped = group.after(leader, 1);
+            group.stop(wiped);
+            TestNodes.wipe(group.disk(wiped));
+            group.start(wiped);
+            group.awaitAgreement();
+
+            assertThat(group.machines[wiped].restoredSnapshot).isTrue();
+            assertThat(readAll(group.replicas[wiped], 600))
+                    .hasSizeGreaterThan(400)
+                    .isEqualTo(readAll(group.replicas[leader], 600));
+            group.close();
+            group.startAll();
+        }
+    }
+
+    @Test
+    void aMemberWhoseStateMachineFailsRestartsAndSkipsNothing() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(10);
+            group.machines[group.after(group.leader(), 1)].failNextApply = true;
+            group.write(10);
+            group.awaitAgreement();
+        }
+    }
+
+    private static boolean hasSnapshotAfter(TestGroup group, int member, long index) {
+        try {
+            return group.files(member, "nested").stream()
+                    .map(file -> file.getParent().getFileName().toString().replaceAll(".*\\D", ""))
+                    .anyMatch(label -> !label.isEmpty() && Long.parseLong(label) > index);
+        } catch (IOException | UncheckedIOException _) {
+            return false; // The snapshot was being replaced.
+        }
+    }
+
+    private static boolean canRead(Replica replica, long index) {
+        try {
+            return replica.read(index).isPresent();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static List<String> readAll(Replica replica, long from) throws IOException {
+        List<String> words = new ArrayList<>();
+        for (Optional<Entry> entry = replica.read(from);
+                entry.isPresent();
+                entry = replica.read(entry.get().index() + 1)) {
+            words.add(ListMachine.word(entry.get()));
+        }
+        return words;
+    }
+}

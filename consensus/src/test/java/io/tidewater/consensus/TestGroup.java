@@ -1,0 +1,143 @@
+package io.tidewater.consensus;
+
+import static io.tidewater.testkit.Eventually.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Role;
+import io.tidewater.testkit.TestNodes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A group in this process, on real sockets and disks, that knows which entries it has acknowledged. */
+final class TestGroup implements AutoCloseable {
+    static final int ENTRY_BYTES = 1000;
+
+    final Group group;
+    final List<String> acknowledged = new ArrayList<>();
+    final Replica[] replicas;
+    final ListMachine[] machines;
+    long hold = Long.MAX_VALUE;
+    private final long snapshotEveryBytes;
+    private int written;
+
+    TestGroup(Path directory, int size, long snapshotEveryBytes) {
+        var nodes = TestNodes.onLoopback(Role.STORE, size, directory);
+        this.group = new Group(ClusterConfig.generate(nodes, Map.of()), nodes);
+        this.replicas = new Replica[size];
+        this.machines = new ListMachine[size];
+        this.snapshotEveryBytes = snapshotEveryBytes;
+    }
+
+    Path disk(int member) {
+        return group.members().get(member).dataDir();
+    }
+
+    /** The member's files whose names start so, in order of name. */
+    List<Path> files(int member, String prefix) throws IOException {
+        try (Stream<Path> files = Files.walk(disk(member))) {
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    void start(int... members) throws IOException {
+        for (int member : members) {
+            start(member, false);
+        }
+    }
+
+    void start(int member, boolean acceptDataLoss) throws IOException {
+        machines[member] = new ListMachine();
+        machines[member].hold = hold;
+        replicas[member] = Replica.start(
+                new GroupConfig(group, group.members().get(member), acceptDataLoss, 1 << 20, snapshotEveryBytes),
+                machines[member]);
+    }
+
+    void startAll() throws IOException {
+        start(IntStream.range(0, replicas.length).toArray());
+        awaitAgreement();
+    }
+
+    void stop(int... members) {
+        Arrays.stream(members)
+                .parallel()
+                .filter(member -> replicas[member] != null)
+                .forEach(member -> {
+                    replicas[member].close();
+                    replicas[member] = null;
+                });
+    }
+
+    IntStream running() {
+        return IntStream.range(0, replicas.length).filter(member -> replicas[member] != null);
+    }
+
+    int leader() {
+        var leader = new AtomicInteger();
+        until("a leader is confirmed", () -> {
+            leader.set(running().filter(this::leads).findAny().orElse(-1));
+            return leader.get() >= 0;
+        });
+        return leader.get();
+    }
+
+    boolean leads(int member) {
+        return replicas[member]
+                .leadership()
+                .map(leadership -> leadership
+                        .confirm()
+                        .handle((_, failure) -> failure == null)
+                        .join())
+                .orElse(false);
+    }
+
+    Leadership leadership() {
+        return replicas[leader()].leadership().orElseThrow();
+    }
+
+    /** The member that comes so many places after another. */
+    int after(int member, int places) {
+        return (member + places) % replicas.length;
+    }
+
+    static ByteBuffer entry(String word) {
+        return ByteBuffer.wrap((word + " ".repeat(ENTRY_BYTES - word.length())).getBytes(UTF_8));
+    }
+
+    /** Appends without waiting in between, and returns the index of the first entry. */
+    long write(int count) {
+        Leadership leadership = leadership();
+        List<String> words =
+                IntStream.range(0, count).mapToObj(_ -> "w" + written++).toList();
+        var appends = words.stream().map(word -> leadership.append(entry(word))).toList();
+        appends.forEach(CompletableFuture::join);
+        acknowledged.addAll(words);
+        return appends.getFirst().join().index();
+    }
+
+    void awaitAgreement() {
+        until(
+                "every running member holds exactly the acknowledged entries",
+                () -> running()
+                        .allMatch(member -> replicas[member].status().problems().isEmpty()
+                                && machines[member].words().equals(acknowledged)));
+    }
+
+    @Override
+    public void close() {
+        stop(running().toArray());
+    }
+}
