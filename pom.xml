@@ -37,6 +37,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -Dlogback.configurationFile=${maven.multiModuleProjectDirectory}/.mvn/test-logging.xml -Dtidewater.root=${maven.multiModuleProjectDirectory}</argLine>
     <aws.version>2.59.7</aws.version>
     <ratis.version>3.3.0</ratis.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:ByteBufferBackingArray:OFF</errorprone>
@@ -295,11 +296,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -Dlogback.configurationFile=${maven.multiModuleProjectDirectory}/.mvn/test-logging.xml</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <systemPropertyVariables>
-            <tidewater.root>${maven.multiModuleProjectDirectory}</tidewater.root>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -80,14 +80,7 @@ public record ClusterStatus(
     public static ClusterStatus of(List<NodeStatus> nodes) {
         List<String> problems = new ArrayList<>();
         nodes.forEach(node -> node.problems().forEach(problem -> problems.add(node.name() + ": " + problem)));
-        for (Role role : List.of(Role.STORE, Role.SOURCE, Role.APPLY)) {
-            List<NodeStatus> group =
-                    nodes.stream().filter(node -> node.role() == role).toList();
-            if (!group.isEmpty() && group.stream().noneMatch(NodeStatus::leader)) {
-                problems.add("No %s node leads; %d of %d are up."
-                        .formatted(role, group.stream().filter(NodeStatus::up).count(), group.size()));
-            }
-        }
+        leaderless(nodes).forEach(role -> problems.add("No %s node leads.".formatted(role)));
         Double lag = values(nodes, Gauges.LAG_SECONDS)
                 .map(Number::doubleValue)
                 .max(Double::compare)
@@ -110,6 +103,18 @@ public record ClusterStatus(
                 highest(leaders, Gauges.STORE_BYTES),
                 values(leaders, Gauges.APPLY_PAUSED).anyMatch(paused -> paused.intValue() == 1),
                 nodes);
+    }
+
+    /** The roles that need a leader and have none. */
+    public List<Role> leaderless() {
+        return leaderless(nodes);
+    }
+
+    private static List<Role> leaderless(List<NodeStatus> nodes) {
+        return Stream.of(Role.STORE, Role.SOURCE, Role.APPLY)
+                .filter(role -> nodes.stream().anyMatch(node -> node.role() == role))
+                .filter(role -> nodes.stream().noneMatch(node -> node.role() == role && node.leader()))
+                .toList();
     }
 
     private static @Nullable Long highest(List<NodeStatus> nodes, String gauge) {

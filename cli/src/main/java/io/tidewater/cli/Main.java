@@ -1,0 +1,78 @@
+package io.tidewater.cli;
+
+import io.tidewater.base.Units;
+import io.tidewater.base.UserError;
+import io.tidewater.cli.command.DownCommand;
+import io.tidewater.cli.command.EnvCommand;
+import io.tidewater.cli.command.NodeCommand;
+import io.tidewater.cli.command.StartCommand;
+import io.tidewater.cli.command.StatusCommand;
+import io.tidewater.cli.command.UpCommand;
+import io.tidewater.cli.command.VersionCommand;
+import io.tidewater.objects.StoreException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "tidewater",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        usageHelpWidth = 110,
+        versionProvider = VersionCommand.class,
+        description = "Mirrors a transactional database into tables on object storage, with every transaction intact.",
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StartCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            EnvCommand.class,
+            VersionCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        CommandLine commands = new CommandLine(new Main());
+        commands.registerConverter(Duration.class, plainly(Units::duration))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((error, _) -> {
+                    System.err.printf(
+                            "%s. See `%s --help`.%n",
+                            error.getMessage(),
+                            error.getCommandLine().getCommandSpec().qualifiedName());
+                    return CommandLine.ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((error, _, _) -> {
+                    if (!(error instanceof UserError
+                            || error instanceof StoreException
+                            || error instanceof SQLException)) {
+                        throw error;
+                    }
+                    System.err.println(error.getMessage());
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+        commands.getCommandSpec()
+                .usageMessage()
+                .footer(
+                        "%nExamples:",
+                        "  tidewater demo                      watch a mirror keep up with Kestrel's traffic",
+                        "  tidewater up && eval \"$(tidewater env)\" && psql \"$TIDEWATER_SOURCE_URL\"",
+                        "  tidewater up --source postgresql://me@localhost/shop --store s3://lake/shop");
+        System.exit(commands.execute(arguments));
+    }
+
+    private static <T> CommandLine.ITypeConverter<T> plainly(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(String.valueOf(e.getMessage()));
+            }
+        };
+    }
+}

@@ -1,0 +1,92 @@
+package io.tidewater.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.AdminClient;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.S3Location;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** How the owner's clients reach a cluster. */
+public record Addresses(ClusterConfig config) {
+    public Map<String, String> variables() {
+        S3Location store = S3Location.of(config);
+        String outsideSource = config.get(Settings.SOURCE_URL);
+        Map<String, String> variables = new LinkedHashMap<>();
+        variables.put(
+                "TIDEWATER_SOURCE_URL",
+                outsideSource.isEmpty()
+                        ? libpq(Role.SOURCE, ClusterConfig.SOURCE_DATABASE) + "?target_session_attrs=read-write"
+                        : outsideSource);
+        variables.put("TIDEWATER_LIVE_URL", libpq(Role.QUERY, "live"));
+        variables.put("TIDEWATER_APPLIED_URL", libpq(Role.QUERY, "applied"));
+        variables.put(
+                "TIDEWATER_CATALOG_URI",
+                "http://%s:%d"
+                        .formatted(firstQueryNode().host(), firstQueryNode().extraPort()));
+        variables.put("TIDEWATER_CATALOG_TOKEN", config.secret(Secret.CATALOG_TOKEN));
+        variables.put("TIDEWATER_BUCKET", store.bucket());
+        store.endpoints().stream()
+                .findFirst()
+                .ifPresent(endpoint -> variables.put("AWS_ENDPOINT_URL", endpoint.toString()));
+        variables.put("AWS_REGION", store.region());
+        if (config.secrets().containsKey(Secret.STORE_ACCESS_KEY)) {
+            variables.put("AWS_ACCESS_KEY_ID", config.secret(Secret.STORE_ACCESS_KEY));
+            variables.put("AWS_SECRET_ACCESS_KEY", config.secret(Secret.STORE_SECRET_KEY));
+        }
+        return variables;
+    }
+
+    /** Finds the built-in source's leader. */
+    public String sourceJdbcUrl() {
+        return jdbc(config.nodes(Role.SOURCE), ClusterConfig.SOURCE_DATABASE)
+                + "&targetServerType=primary&hostRecheckSeconds=0";
+    }
+
+    /** Tries the query nodes in turn, beginning with the one at {@code first}, counted round and round. */
+    public String mirrorJdbcUrl(String database, int first) {
+        List<NodeSpec> nodes = new ArrayList<>(config.nodes(Role.QUERY));
+        Collections.rotate(nodes, -first);
+        return jdbc(nodes, database);
+    }
+
+    public URI statusPage() {
+        return new AdminClient(config).uri(firstQueryNode());
+    }
+
+    private NodeSpec firstQueryNode() {
+        return config.nodes(Role.QUERY).stream()
+                .findFirst()
+                .orElseThrow(() -> new UserError("The cluster has no query node."));
+    }
+
+    private String libpq(Role role, String database) {
+        return "postgresql://%s:%s@%s/%s"
+                .formatted(ClusterConfig.OWNER, password(), hosts(config.nodes(role)), database);
+    }
+
+    private String jdbc(List<NodeSpec> nodes, String database) {
+        return "jdbc:postgresql://%s/%s?user=%s&password=%s"
+                .formatted(hosts(nodes), database, ClusterConfig.OWNER, password());
+    }
+
+    private String password() {
+        return URLEncoder.encode(config.secret(Secret.OWNER_PASSWORD), UTF_8).replace("+", "%20");
+    }
+
+    private static String hosts(List<NodeSpec> nodes) {
+        return nodes.stream().map(NodeSpec::address).collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidewater.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.base.Setting;
+import io.tidewater.base.Settings;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The Java options of each role's process. */
+public final class JavaOptions {
+    private static final long MB = 1 << 20;
+    private static final long MIN_HEAP = 256 * MB;
+    /** The rest is for RocksDB, DuckDB and the page cache. */
+    private static final double HEAP_SHARE_OF_MEMORY = 0.6;
+
+    /** @param weight its claim on the host's memory, beside the other nodes there */
+    private record Needs(Setting<OptionalLong> heap, int weight, long maxUsefulHeap, List<String> options) {}
+
+    private JavaOptions() {}
+
+    public static List<String> of(ClusterConfig config, NodeSpec node) {
+        Needs needs = needs(node.role());
+        List<String> options = new ArrayList<>(List.of(
+                "-Xmx" + config.get(needs.heap()).orElseGet(() -> automaticHeap(config, node)) / MB + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                // Otherwise a busy disk can stall a garbage collection.
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+        options.addAll(needs.options());
+        return options;
+    }
+
+    private static Needs needs(Role role) {
+        return switch (role) {
+            case STORE ->
+                new Needs(Settings.STORE_HEAP, 1, 2048 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+            case SOURCE ->
+                new Needs(Settings.SOURCE_HEAP, 3, 4096 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+            case CAPTURE -> new Needs(Settings.CAPTURE_HEAP, 3, 4096 * MB, List.of("-XX:+UseParallelGC"));
+            case APPLY -> new Needs(Settings.APPLY_HEAP, 3, 8192 * MB, List.of("-XX:+UseG1GC"));
+            case QUERY ->
+                new Needs(Settings.QUERY_HEAP, 8, 30_720 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+        };
+    }
+
+    private static long automaticHeap(ClusterConfig config, NodeSpec node) {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        int weights = config.nodes().stream()
+                .filter(other -> other.host().equals(node.host()))
+                .mapToInt(other -> needs(other.role()).weight())
+                .sum();
+        Needs needs = needs(node.role());
+        return Math.clamp(
+                (long) (memory * HEAP_SHARE_OF_MEMORY * needs.weight() / weights), MIN_HEAP, needs.maxUsefulHeap());
+    }
+}

@@ -1,0 +1,204 @@
+package io.tidewater.cli.cluster;
+
+import io.tidewater.base.AdminClient;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.ClusterStatus.NodeStatus;
+import io.tidewater.base.ConfigFile;
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.base.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A cluster in one folder, with each node a process on this machine. */
+public final class LocalCluster {
+    private static final String CONFIG_FILE = "cluster.conf";
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
+    /** `up` waits as long as what the nodes report keeps changing. */
+    private static final Duration UP_STALL = Duration.ofMinutes(3);
+    /** `start` does not wait longer for a node to serve, since it may need others to be started first. */
+    private static final Duration START_PATIENCE = Duration.ofSeconds(15);
+
+    private final Path dir;
+    private final ClusterConfig config;
+    private final NodeProcesses processes;
+
+    private LocalCluster(Path dir) {
+        this.dir = dir;
+        this.config = ConfigFile.read(dir.resolve(CONFIG_FILE));
+        this.processes = new NodeProcesses(dir.resolve(CONFIG_FILE), dir.resolve("logs"));
+    }
+
+    public static LocalCluster open(Path dir) {
+        return new LocalCluster(canonical(dir));
+    }
+
+    public static boolean exists(Path dir) {
+        return Files.exists(dir.resolve(CONFIG_FILE));
+    }
+
+    /** Writes the cluster's file, or brings it in line with the plan. */
+    public static LocalCluster prepare(Path folder, ClusterPlan plan) {
+        Path dir = canonical(folder);
+        if (!exists(dir)) {
+            ClusterConfig config = plan.create(dir);
+            config.nodes().forEach(Ports::requireFree);
+            Preflight.check(config);
+            ConfigFile.write(dir.resolve(CONFIG_FILE), config);
+            return new LocalCluster(dir);
+        }
+        LocalCluster cluster = new LocalCluster(dir);
+        ClusterConfig amended = plan.amend(cluster.config, dir);
+        if (!amended.settings().equals(cluster.config.settings())
+                && !cluster.processes.running().isEmpty()) {
+            System.err.println("Nodes that are running keep their old settings until they restart.");
+        }
+        return amended.equals(cluster.config) ? cluster : cluster.reconfigured(amended);
+    }
+
+    public LocalCluster reconfigured(ClusterConfig replacement) {
+        ConfigFile.write(configFile(), replacement);
+        return new LocalCluster(dir);
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    public Path configFile() {
+        return dir.resolve(CONFIG_FILE);
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    /** Starts the nodes that are down, and returns when all serve. */
+    public void up() {
+        Set<String> running = processes.running().keySet();
+        List<NodeSpec> down = config.nodes().stream()
+                .filter(node -> !running.contains(node.name()))
+                .toList();
+        down.forEach(Ports::requireFree);
+        Map<NodeSpec, Process> launched = new LinkedHashMap<>();
+        down.forEach(node -> launched.put(node, processes.launch(config, node, false)));
+        List<String> problems = List.of();
+        Instant changed = Instant.now();
+        Instant shown = changed;
+        for (ClusterStatus status = ClusterStatus.collect(config);
+                !allServe(status);
+                status = ClusterStatus.collect(config)) {
+            launched.forEach(this::requireAlive);
+            Instant now = Instant.now();
+            if (!status.problems().equals(problems)) {
+                problems = status.problems();
+                changed = now;
+            } else if (now.isAfter(changed.plus(UP_STALL))) {
+                throw new UserError("The cluster does not come up. " + String.join(" ", problems));
+            }
+            if (now.isAfter(shown.plus(PROGRESS_EVERY))) {
+                shown = now;
+                System.err.println("Waiting. " + problems.stream().limit(4).collect(Collectors.joining(" ")));
+            }
+            Environment.SYSTEM.sleep(POLL);
+        }
+    }
+
+    /** Stops the nodes, those that others depend on last, and returns how many were running. */
+    public int down() {
+        Map<String, ProcessHandle> running = processes.running();
+        int count = running.size();
+        List<ProcessHandle> stores = config.nodes(Role.STORE).stream()
+                .flatMap(node -> Stream.ofNullable(running.remove(node.name())))
+                .toList();
+        NodeProcesses.stop(running.values());
+        NodeProcesses.stop(stores);
+        return count;
+    }
+
+    public NodeStatus start(String name, boolean acceptDataLoss) {
+        NodeSpec node = config.node(name);
+        process(name).ifPresent(process -> {
+            throw new UserError("%s is already running, as process %d.".formatted(name, process.pid()));
+        });
+        Process process = processes.launch(config, node, acceptDataLoss);
+        Instant started = Instant.now();
+        while (true) {
+            Environment.SYSTEM.sleep(POLL);
+            requireAlive(node, process);
+            NodeStatus status = new AdminClient(config).ask(node).join();
+            if (status.serving() || Instant.now().isAfter(started.plus(status.up() ? START_PATIENCE : UP_STALL))) {
+                return status;
+            }
+        }
+    }
+
+    public void stop(String name) {
+        NodeProcesses.stop(process(name).stream().toList());
+    }
+
+    /** Ends the node at once, as a crash would. */
+    public void kill(String name) {
+        NodeProcesses.kill(process(name).stream().toList());
+    }
+
+    public void killAll() {
+        NodeProcesses.kill(processes.running().values());
+    }
+
+    public Optional<ProcessHandle> process(String name) {
+        return Optional.ofNullable(processes.running().get(name));
+    }
+
+    /** Like {@link ClusterStatus#collect}, with the process ids of nodes that run but do not answer. */
+    public ClusterStatus status() {
+        ClusterStatus status = ClusterStatus.collect(config);
+        if (status.nodes().stream().allMatch(NodeStatus::up)) {
+            return status;
+        }
+        Map<String, ProcessHandle> running = processes.running();
+        return ClusterStatus.of(status.nodes().stream()
+                .map(node -> {
+                    ProcessHandle process = running.get(node.name());
+                    return node.up() || process == null
+                            ? node
+                            : NodeStatus.silent(
+                                    config.node(node.name()),
+                                    process.pid(),
+                                    "Its process runs but does not answer; it may be starting, paused or cut off.");
+                })
+                .toList());
+    }
+
+    private void requireAlive(NodeSpec node, Process process) {
+        if (!process.isAlive()) {
+            throw processes.failure(node);
+        }
+    }
+
+    private static boolean allServe(ClusterStatus status) {
+        return status.nodes().stream().allMatch(NodeStatus::serving)
+                && status.leaderless().isEmpty();
+    }
+
+    private static Path canonical(Path dir) {
+        try {
+            return dir.toFile().getCanonicalFile().toPath();
+        } catch (IOException e) {
+            throw new UserError("Cannot use the folder %s: %s".formatted(dir, e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.tidewater.cli.cluster;
+
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.UserError;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Finds ports on loopback for a local cluster. */
+final class Ports {
+    static final String LOOPBACK = "127.0.0.1";
+    static final int RANGE = 500;
+    /** Ranges end below 32768, where Linux starts to hand out ports to clients. */
+    private static final int FIRST_BASE = 10_000;
+
+    private static final int RANGES = 20;
+
+    private Ports() {}
+
+    /** Starts at a random range, so that clusters made at the same moment seldom choose the same one. */
+    static int freeBase() {
+        int start = ThreadLocalRandom.current().nextInt(RANGES);
+        return IntStream.range(start, start + RANGES)
+                .map(range -> FIRST_BASE + range % RANGES * RANGE)
+                .filter(base -> IntStream.range(base, base + RANGE).allMatch(Ports::isFree))
+                .findFirst()
+                .orElseThrow(() ->
+                        new UserError("No range of %d ports is free. Choose one with --base-port.".formatted(RANGE)));
+    }
+
+    static void requireFree(NodeSpec node) {
+        IntStream.range(node.port(), node.port() + NodeSpec.PORTS)
+                .filter(port -> !isFree(node.host(), port))
+                .findFirst()
+                .ifPresent(port -> {
+                    throw new UserError(
+                            "Port %d, which %s needs, is taken. Stop what uses it, or give a new cluster another --base-port."
+                                    .formatted(port, node.name()));
+                });
+    }
+
+    private static boolean isFree(int port) {
+        return isFree(LOOPBACK, port);
+    }
+
+    private static boolean isFree(String host, int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getByName(host))) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

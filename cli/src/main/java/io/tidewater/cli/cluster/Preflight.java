@@ -1,0 +1,26 @@
+package io.tidewater.cli.cluster;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.Retries;
+import io.tidewater.objects.S3ObjectStore;
+
+/** Checks the outside services that a new cluster names, before anything is written or started. */
+final class Preflight {
+    private Preflight() {}
+
+    static void check(ClusterConfig config) {
+        if (config.nodes(Role.STORE).isEmpty()) {
+            try (S3ObjectStore store = S3ObjectStore.open(config)) {
+                if (!Retries.call(Environment.SYSTEM, () -> store.list("metalog/", "", 1))
+                        .isEmpty()) {
+                    throw new UserError("%s already holds a mirror. Use its cluster's folder, or another prefix."
+                            .formatted(config.get(Settings.STORE_URL)));
+                }
+            }
+        }
+    }
+}

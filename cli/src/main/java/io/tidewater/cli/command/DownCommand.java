@@ -1,0 +1,17 @@
+package io.tidewater.cli.command;
+
+import io.tidewater.cli.cluster.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "down", description = "Stops the nodes. Data stays.")
+public final class DownCommand implements Runnable {
+    @Mixin
+    DirOption folder = new DirOption();
+
+    @Override
+    public void run() {
+        LocalCluster cluster = folder.open();
+        System.out.printf("Stopped %d nodes. Their data stays in %s.%n", cluster.down(), cluster.dir());
+    }
+}

@@ -1,0 +1,48 @@
+package io.tidewater.cli.command;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ConfigFile;
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.cli.cluster.JavaOptions;
+import io.tidewater.cli.node.NodeHost;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "Runs one node in the foreground, for clusters on several machines.",
+        footer = {"%nExample:", "  tidewater node query-1 --config .tidewater/cluster.conf"})
+public final class NodeCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "NODE")
+    String name = "";
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            required = true,
+            description = "The cluster's file, as `up` writes it.")
+    Path file = Path.of("");
+
+    @Option(names = "--accept-data-loss", description = "Lets this node take the lead although it may be behind.")
+    boolean acceptDataLoss;
+
+    @Option(names = "--print-java-options", hidden = true)
+    boolean printJavaOptions;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        ClusterConfig config = ConfigFile.read(file);
+        NodeSpec node = config.node(name);
+        if (printJavaOptions) {
+            JavaOptions.of(config, node).forEach(System.out::println);
+        } else {
+            NodeHost.run(new NodeContext(config, node, acceptDataLoss, Environment.SYSTEM));
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidewater.cli.command;
+
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
+import io.tidewater.cli.cluster.ClusterPlan;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say what a cluster consists of. */
+final class ShapeOptions {
+    @Option(names = "--store-nodes", paramLabel = "N", description = "Nodes of the built-in store (default: 3).")
+    @Nullable
+    Integer storeNodes;
+
+    @Option(
+            names = "--source-nodes",
+            paramLabel = "N",
+            description = "Nodes of the built-in source, 1 or 3 (default: 3).")
+    @Nullable
+    Integer sourceNodes;
+
+    @Option(names = "--apply-nodes", paramLabel = "N", description = "Apply nodes (default: 2).")
+    @Nullable
+    Integer applyNodes;
+
+    @Option(names = "--query-nodes", paramLabel = "N", description = "Query nodes (default: 2).")
+    @Nullable
+    Integer queryNodes;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "Uses ports P to P+499 (default: a free range).")
+    @Nullable
+    Integer basePort;
+
+    @Option(
+            names = "--store-latency",
+            paramLabel = "none|s3",
+            description = "The built-in store's delay (default: s3).")
+    @Nullable
+    String storeLatency;
+
+    @Option(
+            names = "--source",
+            paramLabel = "URL",
+            description = "Mirrors this postgresql:// database instead of the built-in source.")
+    @Nullable
+    String source;
+
+    @Option(
+            names = "--store",
+            paramLabel = "URL",
+            description = "Uses s3://bucket/prefix, with the usual AWS settings, instead of the built-in store.")
+    @Nullable
+    String store;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a setting; see docs/settings.md.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    ClusterPlan plan() {
+        Map<Role, Integer> counts = new EnumMap<>(Role.class);
+        putIfGiven(counts, Role.STORE, storeNodes);
+        putIfGiven(counts, Role.SOURCE, sourceNodes);
+        putIfGiven(counts, Role.APPLY, applyNodes);
+        putIfGiven(counts, Role.QUERY, queryNodes);
+        Map<String, String> all = new HashMap<>();
+        putIfGiven(all, Settings.STORE_LATENCY.name(), storeLatency);
+        putIfGiven(all, Settings.SOURCE_URL.name(), source);
+        putIfGiven(all, Settings.STORE_URL.name(), store);
+        if (store != null) {
+            putIfGiven(all, Settings.STORE_ENDPOINT.name(), firstSet("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"));
+            putIfGiven(all, Settings.STORE_REGION.name(), firstSet("AWS_REGION", "AWS_DEFAULT_REGION"));
+        }
+        all.putAll(settings);
+        return new ClusterPlan(counts, Optional.ofNullable(basePort), all);
+    }
+
+    private static @Nullable String firstSet(String... variables) {
+        return Stream.of(variables)
+                .map(System::getenv)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static <K, V> void putIfGiven(Map<K, V> map, K key, @Nullable V value) {
+        if (value != null) {
+            map.put(key, value);
+        }
+    }
+}

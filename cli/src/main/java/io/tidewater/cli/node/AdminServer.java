@@ -1,0 +1,110 @@
+package io.tidewater.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.AdminClient;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Json;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.UserError;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** A node's read-only HTTP endpoints: its report, health and metrics, and the cluster's status page. */
+final class AdminServer {
+    private static final String JSON = "application/json";
+    private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+    private record Reply(int status, String contentType, byte[] body) {
+        static Reply ok(String contentType, byte[] body) {
+            return new Reply(HttpURLConnection.HTTP_OK, contentType, body);
+        }
+    }
+
+    private final ClusterConfig config;
+    private final Supplier<NodeReport> report;
+
+    private AdminServer(ClusterConfig config, Supplier<NodeReport> report) {
+        this.config = config;
+        this.report = report;
+    }
+
+    static void start(NodeContext context, Supplier<NodeReport> report) {
+        NodeSpec self = context.self();
+        try {
+            HttpServer server = HttpServer.create(new InetSocketAddress(self.host(), self.adminPort()), 0);
+            server.createContext("/", new AdminServer(context.config(), report)::handle);
+            // Platform threads answer even when a role keeps every virtual thread's carrier busy.
+            server.setExecutor(Executors.newCachedThreadPool());
+            server.start();
+        } catch (IOException e) {
+            throw new UserError(
+                    "%s cannot listen on %s:%d: %s"
+                            .formatted(self.name(), self.host(), self.adminPort(), e.getMessage()),
+                    e);
+        }
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Reply reply = switch (exchange.getRequestURI().getPath()) {
+                case AdminClient.REPORT_PATH -> Reply.ok(JSON, Json.bytes(report.get()));
+                case "/health" -> health(report.get());
+                case "/metrics" -> Reply.ok(TEXT, metrics(report.get()).getBytes(UTF_8));
+                case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
+                case "/" -> resource("status.html", "text/html; charset=utf-8");
+                case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
+                default ->
+                    new Reply(
+                            HttpURLConnection.HTTP_NOT_FOUND,
+                            TEXT,
+                            "Try /, /status, /health or /metrics.\n".getBytes(UTF_8));
+            };
+            exchange.getResponseHeaders().set("Content-Type", reply.contentType());
+            exchange.getResponseHeaders()
+                    .set(AdminClient.CLUSTER_HEADER, config.id().toString());
+            exchange.sendResponseHeaders(reply.status(), reply.body().length);
+            exchange.getResponseBody().write(reply.body());
+        }
+    }
+
+    private static Reply health(NodeReport report) {
+        String body = (report.serving() ? "serving\n" : "not serving\n")
+                + report.problems().stream().map(problem -> problem + "\n").collect(Collectors.joining());
+        return new Reply(
+                report.serving() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+                TEXT,
+                body.getBytes(UTF_8));
+    }
+
+    private static String metrics(NodeReport report) {
+        Map<String, Number> all = new TreeMap<>(report.gauges());
+        all.putAll(Map.of(
+                "serving",
+                report.serving() ? 1 : 0,
+                "leader",
+                report.leader() ? 1 : 0,
+                "problems",
+                report.problems().size()));
+        StringBuilder text = new StringBuilder();
+        all.forEach((name, value) -> text.append("# TYPE tidewater_%s %s\ntidewater_%s %s\n"
+                .formatted(name, name.endsWith("_total") ? "counter" : "gauge", name, value)));
+        return text.toString();
+    }
+
+    private static Reply resource(String name, String contentType) throws IOException {
+        return Reply.ok(contentType, Resources.toByteArray(Resources.getResource("page/" + name)));
+    }
+}

@@ -1,0 +1,7 @@
+<included>
+  <logger name="io.tidewater" level="${TIDEWATER_LOG:-INFO}"/>
+  <logger name="org.apache.ratis" level="${TIDEWATER_RATIS_LOG:-ERROR}"/>
+  <root level="WARN">
+    <appender-ref ref="out"/>
+  </root>
+</included>

@@ -1,0 +1,184 @@
+package io.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Environment;
+import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A real cluster, started through the {@code tidewater} script. Closing it kills its processes. */
+public final class TestCluster implements AutoCloseable {
+    public static final Path ROOT = Path.of(System.getProperty("tidewater.root"));
+    /** One node of each role, for tests that are not about faults. */
+    public static final List<String> SMALL = List.of(
+            "--store-nodes",
+            "1",
+            "--source-nodes",
+            "1",
+            "--apply-nodes",
+            "1",
+            "--query-nodes",
+            "1",
+            "--store-latency",
+            "none");
+    /** Only a hung test waits this long. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    public record Output(int exitCode, String out, String err) {
+        public Output succeeded() {
+            assertThat(exitCode).as("%s%s", out, err).isZero();
+            return this;
+        }
+    }
+
+    private final Path dir;
+
+    /** Starts nothing, for commands that make their own cluster. */
+    public TestCluster(Path dir) {
+        this.dir = dir;
+    }
+
+    public static TestCluster up(Path dir, String... options) {
+        var cluster = new TestCluster(dir);
+        Output output = cluster.run("up", options);
+        if (output.exitCode() != 0) {
+            cluster.close();
+        }
+        output.succeeded();
+        return cluster;
+    }
+
+    public static TestCluster small(Path dir, String... options) {
+        return up(dir, Stream.concat(SMALL.stream(), Stream.of(options)).toArray(String[]::new));
+    }
+
+    /** Runs a {@code tidewater} command, such as {@code "pause apply"}, on this cluster. */
+    public Output run(String command, String... arguments) {
+        List<String> line = new ArrayList<>(List.of(ROOT.resolve("tidewater").toString()));
+        line.addAll(Splitter.on(' ').splitToList(command));
+        line.addAll(List.of("--dir", dir.toString()));
+        line.addAll(List.of(arguments));
+        return execute(new ProcessBuilder(line));
+    }
+
+    /** Runs any program with the variables of {@code tidewater env}. */
+    public Output client(String... command) {
+        var builder = new ProcessBuilder(command);
+        builder.environment().putAll(addresses().variables());
+        return execute(builder);
+    }
+
+    public static Output execute(ProcessBuilder builder) {
+        try {
+            Process process = builder.start();
+            process.getOutputStream().close();
+            CompletableFuture<String> out = drain(process.getInputStream());
+            CompletableFuture<String> err = drain(process.getErrorStream());
+            if (!process.waitFor(PATIENCE)) {
+                process.destroyForcibly();
+            }
+            return new Output(process.waitFor(), out.join(), err.join());
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    public LocalCluster local() {
+        return LocalCluster.open(dir);
+    }
+
+    public Addresses addresses() {
+        return new Addresses(local().config());
+    }
+
+    public Connection source() throws SQLException {
+        return DriverManager.getConnection(addresses().sourceJdbcUrl());
+    }
+
+    /** A connection to {@code live} or {@code applied} whose reads wait for the last commit of {@code source}. */
+    public Connection mirrorAfter(String database, Connection source) throws SQLException {
+        Connection mirror = mirror(database);
+        update(
+                mirror,
+                "SET tidewater.min_position = "
+                        + Long.parseLong(
+                                rows(source, "SHOW tidewater.commit_position").getFirst()));
+        return mirror;
+    }
+
+    public Connection mirror(String database) throws SQLException {
+        return DriverManager.getConnection(addresses().mirrorJdbcUrl(database, 0));
+    }
+
+    public static void update(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Each row as its columns' text, joined by {@code |}. */
+    public static List<String> rows(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            List<String> rows = new ArrayList<>();
+            while (result.next()) {
+                StringJoiner row = new StringJoiner("|");
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(result.getString(column));
+                }
+                rows.add(row.toString());
+            }
+            return rows;
+        }
+    }
+
+    public ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        ClusterStatus status = local().status();
+        while (!condition.test(status)) {
+            assertThat(Instant.now()).as("%s", status).isBefore(deadline);
+            Environment.SYSTEM.sleep(Duration.ofMillis(200));
+            status = local().status();
+        }
+        return status;
+    }
+
+    @Override
+    public void close() {
+        if (LocalCluster.exists(dir)) {
+            local().killAll();
+        }
+    }
+
+    private static CompletableFuture<String> drain(InputStream stream) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (stream) {
+                        return new String(stream.readAllBytes(), UTF_8);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                Environment.SYSTEM.io());
+    }
+}
