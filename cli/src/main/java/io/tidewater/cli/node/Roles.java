@@ -10,12 +10,13 @@ final class Roles {
     private Roles() {}
 
     static Node start(NodeContext context, ObjectStore store) {
-        return switch (context.self().role()) {
+        switch (context.self().role()) {
             case STORE -> throw new UserError("This build has no store." + store);
             case SOURCE -> throw new UserError("This build has no source.");
             case CAPTURE -> throw new UserError("This build has no capture.");
             case APPLY -> throw new UserError("This build has no apply.");
             case QUERY -> throw new UserError("This build has no query.");
-        };
+        }
+        throw new IllegalStateException();
     }
 }
