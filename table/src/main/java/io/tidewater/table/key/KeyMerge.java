@@ -1,0 +1,71 @@
+package io.tidewater.table.key;
+
+import com.google.common.collect.AbstractIterator;
+import io.tidewater.table.vector.RowBlock;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges streams of blocks, each sorted by key, into one. Of rows with equal keys, those of earlier streams come first.
+ * It holds one block of each stream. The rows of one key may straddle two of the blocks that it returns.
+ *
+ * <p>To learn where each row went, add a column with its origin to the blocks going in.
+ */
+public final class KeyMerge extends AbstractIterator<RowBlock> {
+    private final KeyEncoding encoding;
+    private final List<Iterator<RowBlock>> streams;
+    private final @Nullable Head[] heads;
+
+    /** A stream's current block, of which the rows before {@code next} have been returned. */
+    private record Head(RowBlock block, Keys keys, Key last, int next) {}
+
+    public KeyMerge(KeyEncoding encoding, List<? extends Iterator<RowBlock>> streams) {
+        this.encoding = encoding;
+        this.streams = List.copyOf(streams);
+        this.heads = new Head[streams.size()];
+    }
+
+    @Override
+    protected @Nullable RowBlock computeNext() {
+        // No stream has anything before the lowest of the blocks' last keys still to come.
+        int limiting = 0;
+        Key limit = null;
+        for (int i = 0; i < heads.length; i++) {
+            Head head = fill(i);
+            if (head != null && (limit == null || head.last.compareTo(limit) < 0)) {
+                limiting = i;
+                limit = head.last;
+            }
+        }
+        if (limit == null) {
+            return endOfData();
+        }
+        List<RowBlock> parts = new ArrayList<>();
+        for (int i = 0; i < heads.length; i++) {
+            Head head = heads[i];
+            if (head != null) {
+                // The limiting stream may go on with the same key, which later streams must wait for.
+                int end = i <= limiting ? head.keys.upperBound(limit) : head.keys.lowerBound(limit);
+                if (end > head.next) {
+                    parts.add(head.block.slice(head.next, end));
+                    heads[i] = end == head.keys.size() ? null : new Head(head.block, head.keys, head.last, end);
+                }
+            }
+        }
+        RowBlock joined = RowBlock.concat(parts);
+        return parts.size() == 1 ? joined : joined.take(KeyOrder.sort(encoding.keys(joined)));
+    }
+
+    private @Nullable Head fill(int index) {
+        while (heads[index] == null && streams.get(index).hasNext()) {
+            RowBlock block = streams.get(index).next();
+            if (block.size() > 0) {
+                Keys keys = encoding.keys(block);
+                heads[index] = new Head(block, keys, keys.key(keys.size() - 1), 0);
+            }
+        }
+        return heads[index];
+    }
+}

@@ -1,0 +1,56 @@
+package io.tidewater.table.key;
+
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.vector.BytesVector;
+import java.util.Arrays;
+
+/** Keys with a text or binary column, each held as its encoded bytes. */
+record VariableKeys(BytesVector encoded) implements Keys {
+    @Override
+    public int size() {
+        return encoded.size();
+    }
+
+    @Override
+    public int compare(int row, Keys other, int otherRow) {
+        BytesVector theirs = ((VariableKeys) other).encoded;
+        return Arrays.compareUnsigned(
+                encoded.data(),
+                encoded.start(row),
+                encoded.end(row),
+                theirs.data(),
+                theirs.start(otherRow),
+                theirs.end(otherRow));
+    }
+
+    @Override
+    public int compare(int row, Key other) {
+        return Arrays.compareUnsigned(
+                encoded.data(), encoded.start(row), encoded.end(row), other.bytes(), 0, other.bytes().length);
+    }
+
+    @Override
+    public Key key(int row) {
+        return new Key(encoded.get(row));
+    }
+
+    @Override
+    public long hash(int row) {
+        return Words.hash(encoded.data(), encoded.start(row), encoded.end(row));
+    }
+
+    @Override
+    public Keys take(int[] rows) {
+        return new VariableKeys(encoded.take(rows));
+    }
+
+    @Override
+    public Keys slice(int from, int to) {
+        return new VariableKeys(encoded.slice(from, to));
+    }
+
+    @Override
+    public long retainedBytes() {
+        return encoded.retainedBytes();
+    }
+}

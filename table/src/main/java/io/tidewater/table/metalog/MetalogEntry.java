@@ -1,0 +1,79 @@
+package io.tidewater.table.metalog;
+
+import io.tidewater.table.schema.SourceCursor;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One batch: the whole commits {@code (after, through]}. An entry without commits is a heartbeat, which is also how a
+ * new capture worker fences the last one. Every entry repeats the running state, so the newest is enough to resume from.
+ *
+ * <p>To follow a batch, take its {@link SchemaChange.Define}s, then its steps, then its drops. Each segment holds rows
+ * of one version of its table's schema.
+ *
+ * @param head where the batch ends
+ * @param served what query nodes serve: the end of this batch or an earlier one, never moving backward
+ * @param cursor where the source resumes; empty before the first commit
+ * @param totalRows the rows in the segments of this entry and all before it; those of a version's batch are applied,
+ *     and the rest are pending
+ * @param tables in ascending order of id
+ * @param voidedObjects chunks of transactions that rolled back, which no entry will ever name otherwise
+ */
+public record MetalogEntry(
+        long after,
+        Watermark head,
+        Watermark served,
+        Optional<SourceCursor> cursor,
+        long totalRows,
+        List<SchemaChange> schemaChanges,
+        List<TableSteps> tables,
+        List<String> voidedObjects) {
+
+    /** The state of a mirror that holds nothing yet. */
+    public static final MetalogEntry EMPTY =
+            new MetalogEntry(0, Watermark.START, Watermark.START, Optional.empty(), 0, List.of(), List.of(), List.of());
+
+    public MetalogEntry {
+        schemaChanges = List.copyOf(schemaChanges);
+        tables = List.copyOf(tables);
+        voidedObjects = List.copyOf(voidedObjects);
+    }
+
+    public long through() {
+        return head.position();
+    }
+
+    public long serveThrough() {
+        return served.position();
+    }
+
+    public boolean isHeartbeat() {
+        return after == through();
+    }
+
+    /** An entry that follows this one and changes nothing. */
+    public MetalogEntry repeated() {
+        return new MetalogEntry(through(), head, served, cursor, totalRows, List.of(), List.of(), List.of());
+    }
+
+    public long rows() {
+        return tables.stream().mapToLong(TableSteps::rows).sum();
+    }
+
+    /** The objects that hold this batch's segments. No other entry names them. */
+    public List<String> objects() {
+        return tables.stream()
+                .flatMap(table -> table.segments().stream())
+                .map(segment -> segment.file().object())
+                .distinct()
+                .toList();
+    }
+
+    public byte[] encode() {
+        return MetalogCodec.encode(this);
+    }
+
+    public static MetalogEntry decode(byte[] bytes) {
+        return MetalogCodec.decode(bytes);
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidewater.table.parquet;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one column holds in a file or row group. The bounds are inclusive, in the order of {@link Values#compare}, and
+ * leave out NULL and NaN. Those of long strings are cut short, and so need not be values of the column.
+ *
+ * @param min absent if every row is NULL or NaN
+ * @param max absent then too, and when no short upper bound exists
+ */
+public record ColumnStats(
+        int columnId,
+        int nullCount,
+        int nanCount,
+        @Nullable Value min,
+        @Nullable Value max) {
+    /** For rows that were written before the column was added. */
+    static ColumnStats ofDefault(Column column, int rows) {
+        if (column.initialDefault().isEmpty()) {
+            return new ColumnStats(column.id(), rows, 0, null, null);
+        }
+        Value value = Values.widen(column.initialDefault().get(), column.type());
+        if (Values.isFloating(column.type())
+                && Double.isNaN(Double.longBitsToDouble(((Value.OfLong) value).number()))) {
+            return new ColumnStats(column.id(), 0, rows, null, null);
+        }
+        return new ColumnStats(column.id(), 0, 0, value, value);
+    }
+
+    ColumnStats widenedTo(ColumnType type) {
+        if (min instanceof Value.OfLong && max != null && !type.isLong()) {
+            return new ColumnStats(columnId, nullCount, nanCount, Values.widen(min, type), Values.widen(max, type));
+        }
+        return this;
+    }
+
+    /** The statistics of both sets of rows together. */
+    public ColumnStats merge(ColumnStats other, ColumnType type) {
+        Value lower = min == null ? other.min : min;
+        Value upper = min == null ? other.max : max;
+        if (min != null && other.min != null) {
+            lower = Values.compare(type, min, other.min) <= 0 ? min : other.min;
+            if (max == null || other.max == null) {
+                upper = null;
+            } else if (Values.compare(type, max, other.max) < 0) {
+                upper = other.max;
+            }
+        }
+        return new ColumnStats(columnId, nullCount + other.nullCount, nanCount + other.nanCount, lower, upper);
+    }
+
+    void writeTo(ByteOutput out) {
+        out.writeVarLong(columnId);
+        out.writeVarLong(nullCount);
+        out.writeVarLong(nanCount);
+        Values.write(out, min);
+        Values.write(out, max);
+    }
+
+    static ColumnStats readFrom(ByteInput in) {
+        return new ColumnStats(in.readVarInt(), in.readVarInt(), in.readVarInt(), Values.read(in), Values.read(in));
+    }
+}

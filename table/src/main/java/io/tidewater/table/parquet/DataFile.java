@@ -1,0 +1,64 @@
+package io.tidewater.table.parquet;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.schema.Column;
+import java.util.List;
+
+/**
+ * A stored Parquet file with at least one row: a whole object, or a range of a pack.
+ *
+ * @param indexOffset where its {@link FileIndex} starts, counted from the start of the file
+ * @param columns one for each column that the file has
+ */
+public record DataFile(
+        String object,
+        long offset,
+        int length,
+        int indexOffset,
+        int indexLength,
+        int rows,
+        KeyRange keys,
+        List<ColumnStats> columns) {
+    public DataFile {
+        columns = List.copyOf(columns);
+    }
+
+    /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */
+    public ColumnStats stats(Column column) {
+        for (ColumnStats stats : columns) {
+            if (stats.columnId() == column.id()) {
+                return stats.widenedTo(column.type());
+            }
+        }
+        return ColumnStats.ofDefault(column, rows);
+    }
+
+    /** The same bytes in another place. */
+    public DataFile at(String newObject, long newOffset) {
+        return new DataFile(newObject, newOffset, length, indexOffset, indexLength, rows, keys, columns);
+    }
+
+    public void writeWithoutObject(ByteOutput out) {
+        out.writeVarLong(offset);
+        out.writeVarLong(length);
+        out.writeVarLong(indexOffset);
+        out.writeVarLong(indexLength);
+        out.writeVarLong(rows);
+        keys.writeTo(out);
+        out.writeList(columns, column -> column.writeTo(out));
+    }
+
+    public static DataFile readFrom(ByteInput in, String object) {
+        return new DataFile(
+                object,
+                in.readVarLong(),
+                in.readVarInt(),
+                in.readVarInt(),
+                in.readVarInt(),
+                in.readVarInt(),
+                KeyRange.readFrom(in),
+                in.readList(() -> ColumnStats.readFrom(in)));
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.table.parquet;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import java.util.Arrays;
+
+/** Parquet's {@code DELTA_BINARY_PACKED}. For 32-bit columns, called narrow here, differences wrap at 32 bits. */
+final class DeltaCodec {
+    private static final int MINIBLOCK = 32;
+    private static final int MINIBLOCKS = 4;
+    private static final int BLOCK = MINIBLOCK * MINIBLOCKS;
+
+    private DeltaCodec() {}
+
+    /** There must be at least one value. */
+    static void encode(long[] values, boolean narrow, ByteOutput out) {
+        out.writeVarLong(BLOCK);
+        out.writeVarLong(MINIBLOCKS);
+        out.writeVarLong(values.length);
+        out.writeZigZag(values[0]);
+        long[] deltas = new long[BLOCK];
+        for (int start = 1; start < values.length; start += BLOCK) {
+            int count = Math.min(BLOCK, values.length - start);
+            long minDelta = Long.MAX_VALUE;
+            for (int i = 0; i < count; i++) {
+                long delta = values[start + i] - values[start + i - 1];
+                deltas[i] = narrow ? (int) delta : delta;
+                minDelta = Math.min(minDelta, deltas[i]);
+            }
+            Arrays.fill(deltas, count, BLOCK, minDelta);
+            writeBlock(deltas, count, minDelta, out);
+        }
+    }
+
+    private static void writeBlock(long[] deltas, int count, long minDelta, ByteOutput out) {
+        out.writeZigZag(minDelta);
+        int widthsAt = out.size();
+        out.writeInt(0);
+        for (int from = 0; from < count; from += MINIBLOCK) {
+            long allBits = 0;
+            for (int i = from; i < from + MINIBLOCK; i++) {
+                deltas[i] -= minDelta;
+                allBits |= deltas[i];
+            }
+            int width = BitPacking.widthOf(allBits);
+            out.array()[widthsAt + from / MINIBLOCK] = (byte) width;
+            BitPacking.pack(deltas, from, MINIBLOCK, width, out);
+        }
+    }
+
+    static long[] decode(ByteInput in, int count, boolean narrow) {
+        in.check(
+                in.readVarInt() == BLOCK && in.readVarInt() == MINIBLOCKS && in.readVarInt() == count,
+                "a delta header is wrong");
+        byte[] packed = in.array();
+        long[] values = new long[count];
+        long value = in.readZigZag();
+        values[0] = value;
+        for (int at = 1; at < count; ) {
+            long minDelta = in.readZigZag();
+            int widthsAt = in.skip(MINIBLOCKS);
+            for (int miniblock = 0; miniblock < MINIBLOCKS && at < count; miniblock++) {
+                int width = packed[widthsAt + miniblock];
+                int start = in.skip(BitPacking.packedBytes(MINIBLOCK, width));
+                int length = Math.min(MINIBLOCK, count - at);
+                for (int i = 0; i < length; i++) {
+                    value += minDelta + BitPacking.get(packed, start, i, width);
+                    values[at + i] = narrow ? (int) value : value;
+                }
+                at += length;
+            }
+        }
+        return values;
+    }
+}

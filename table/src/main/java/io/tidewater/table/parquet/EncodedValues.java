@@ -1,0 +1,92 @@
+package io.tidewater.table.parquet;
+
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
+
+/** The values of a column chunk that are not NULL, in whichever encoding suits them. */
+record EncodedValues(
+        Encoding encoding, ByteOutput values, @Nullable DictionaryPage dictionary, ColumnStats stats) {
+    /** Below this many values a dictionary page's header outweighs what it saves. */
+    private static final int MIN_DICTIONARY_ROWS = 16;
+    /** Roughly what a number costs in a compressed dictionary page. */
+    private static final int DICTIONARY_BYTES_PER_NUMBER = 4;
+
+    record DictionaryPage(int size, ByteOutput values) {}
+
+    static EncodedValues of(Column column, ColumnVector vector) {
+        int nullCount = vector.nullCount();
+        if (nullCount == vector.size()) {
+            return new EncodedValues(
+                    Encoding.PLAIN, new ByteOutput(0), null, new ColumnStats(column.id(), nullCount, 0, null, null));
+        }
+        long[] nulls = vector.nulls();
+        return switch (nulls == null ? vector : vector.take(Bits.clearBits(nulls, vector.size()))) {
+            case LongVector longs -> ofLongs(column, longs, nullCount);
+            case BytesVector bytes -> ofBytes(column, bytes, nullCount);
+        };
+    }
+
+    private static EncodedValues ofLongs(Column column, LongVector vector, int nullCount) {
+        PhysicalType type = PhysicalType.of(column.type());
+        long[] values = vector.values();
+        ColumnStats stats = Bounds.of(column, values, nullCount);
+        if (type == PhysicalType.INT32 && !(fitsInt(stats.min()) && fitsInt(stats.max()))) {
+            throw new IllegalArgumentException(
+                    "Column %s holds a value too large for its type".formatted(column.name()));
+        }
+        ByteOutput direct = new ByteOutput(values.length * 3 + 32);
+        boolean delta = type == PhysicalType.INT32 || type == PhysicalType.INT64;
+        if (delta) {
+            DeltaCodec.encode(values, type == PhysicalType.INT32, direct);
+        } else {
+            PlainCodec.encode(values, type, direct);
+        }
+        // A dictionary can beat two bits a value only by a little.
+        if (values.length >= MIN_DICTIONARY_ROWS && direct.size() > values.length / 4 && type != PhysicalType.BOOLEAN) {
+            Dictionary dictionary =
+                    Dictionary.of(values, Math.min(values.length / 2, direct.size() / DICTIONARY_BYTES_PER_NUMBER));
+            if (dictionary != null) {
+                ByteOutput codes = dictionary.encodeCodes();
+                int size = dictionary.firstRows().length;
+                if (codes.size() + size * DICTIONARY_BYTES_PER_NUMBER < direct.size()) {
+                    ByteOutput entries = new ByteOutput(size * Long.BYTES);
+                    PlainCodec.encode(vector.take(dictionary.firstRows()).values(), type, entries);
+                    return new EncodedValues(Encoding.RLE_DICTIONARY, codes, new DictionaryPage(size, entries), stats);
+                }
+            }
+        }
+        return new EncodedValues(delta ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN, direct, null, stats);
+    }
+
+    private static EncodedValues ofBytes(Column column, BytesVector values, int nullCount) {
+        PhysicalType type = PhysicalType.of(column.type());
+        Dictionary dictionary = values.size() < MIN_DICTIONARY_ROWS ? null : Dictionary.of(values, values.size() / 2);
+        BytesVector written = dictionary == null ? values : values.take(dictionary.firstRows());
+        ColumnStats stats = Bounds.of(column, written, nullCount);
+        ByteOutput out =
+                new ByteOutput(Math.toIntExact(written.valueBytes(0, written.size()) + 4L * written.size() + 32));
+        if (dictionary == null && type == PhysicalType.BYTE_ARRAY) {
+            PlainCodec.encodeDeltaLength(written, out);
+            return new EncodedValues(Encoding.DELTA_LENGTH_BYTE_ARRAY, out, null, stats);
+        }
+        PlainCodec.encode(written, type, out);
+        return dictionary == null
+                ? new EncodedValues(Encoding.PLAIN, out, null, stats)
+                : new EncodedValues(
+                        Encoding.RLE_DICTIONARY,
+                        dictionary.encodeCodes(),
+                        new DictionaryPage(written.size(), out),
+                        stats);
+    }
+
+    private static boolean fitsInt(@Nullable Value bound) {
+        return bound instanceof Value.OfLong(long number) && number == (int) number;
+    }
+}

@@ -1,0 +1,164 @@
+package io.tidewater.table.parquet;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.key.Key;
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds one file in memory from blocks of any size, which together must be sorted by key. Only the key's columns are
+ * required, because a delete is NULL in the others.
+ */
+public final class ParquetWriter {
+    /** Small, so that a lookup by key decodes little. */
+    public static final int ROW_GROUP_ROWS = 16_384;
+    /** A row group ends with the row that takes its strings past this size. */
+    private static final long ROW_GROUP_STRING_BYTES = 16 << 20;
+
+    private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+
+    private final List<Column> columns;
+    private final List<Integer> keyColumnIds;
+    private final KeyEncoding keyEncoding;
+    private final StandardFooter footer;
+    private final ByteOutput file = new ByteOutput(4096);
+    private final List<RowGroup> groups = new ArrayList<>();
+    private final List<RowBlock> buffered = new ArrayList<>();
+    private int bufferedRows;
+    private long bufferedStringBytes;
+    private int writtenRows;
+    private Key lastKey = new Key(new byte[0]);
+
+    public ParquetWriter(List<Column> columns, List<Integer> keyColumnIds) {
+        this.columns = List.copyOf(columns);
+        this.keyColumnIds = List.copyOf(keyColumnIds);
+        this.keyEncoding = new KeyEncoding(columns, keyColumnIds);
+        this.footer = new StandardFooter(columns, keyColumnIds);
+        file.write(MAGIC);
+    }
+
+    public int rows() {
+        return writtenRows + bufferedRows;
+    }
+
+    /** About the size that the file would have if it were finished now, for deciding when to start another. */
+    public long estimatedBytes() {
+        return file.size() + bufferedStringBytes;
+    }
+
+    /** The block holds the writer's columns, in their order. */
+    public ParquetWriter append(RowBlock block) {
+        checkShape(block);
+        for (int from = 0; from < block.size(); ) {
+            int to = Math.min(block.size(), from + ROW_GROUP_ROWS - bufferedRows);
+            long bytes = stringBytes(block, from, to);
+            while (to - from > 1 && bufferedStringBytes + bytes > ROW_GROUP_STRING_BYTES) {
+                to = (from + to) >>> 1;
+                bytes = stringBytes(block, from, to);
+            }
+            buffered.add(block.slice(from, to));
+            bufferedRows += to - from;
+            bufferedStringBytes += bytes;
+            if (bufferedRows == ROW_GROUP_ROWS || bufferedStringBytes >= ROW_GROUP_STRING_BYTES) {
+                writeRowGroup();
+            }
+            from = to;
+        }
+        return this;
+    }
+
+    public EncodedFile finish() {
+        if (rows() == 0) {
+            throw new IllegalStateException("A file needs at least one row");
+        }
+        if (bufferedRows > 0) {
+            writeRowGroup();
+        }
+        int indexOffset = file.size();
+        byte[] index = new FileIndex(groups).encode();
+        file.write(index);
+        footer.writeTo(file, writtenRows);
+        file.write(MAGIC);
+        KeyRange keys = groups.getFirst().keys().span(groups.getLast().keys());
+        return new EncodedFile(
+                file.toByteArray(),
+                new DataFile("", 0, file.size(), indexOffset, index.length, writtenRows, keys, fileStats()));
+    }
+
+    private void writeRowGroup() {
+        RowBlock block = RowBlock.concat(buffered);
+        Keys keys = keyEncoding.keys(block);
+        checkSorted(keys);
+        List<ChunkEncoder.Written> chunks = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Column column = columns.get(i);
+            chunks.add(ChunkEncoder.write(column, !keyColumnIds.contains(column.id()), block.column(i), file));
+        }
+        footer.addRowGroup(bufferedRows, chunks);
+        groups.add(new RowGroup(
+                groups.size(),
+                writtenRows,
+                bufferedRows,
+                KeyRange.of(keys),
+                chunks.stream().map(ChunkEncoder.Written::chunk).toList()));
+        writtenRows += bufferedRows;
+        buffered.clear();
+        bufferedRows = 0;
+        bufferedStringBytes = 0;
+    }
+
+    private List<ColumnStats> fileStats() {
+        List<ColumnStats> all = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            ColumnStats stats = groups.getFirst().chunks().get(i).stats();
+            for (RowGroup group : groups.subList(1, groups.size())) {
+                stats = stats.merge(
+                        group.chunks().get(i).stats(), columns.get(i).type());
+            }
+            all.add(stats);
+        }
+        return all;
+    }
+
+    /** Rows out of order would escape their masks without a sign, so they never reach a file. */
+    private void checkSorted(Keys keys) {
+        boolean sorted = keys.compare(0, lastKey) >= 0;
+        for (int row = 1; row < keys.size(); row++) {
+            sorted &= keys.compare(row - 1, keys, row) <= 0;
+        }
+        if (!sorted) {
+            throw new IllegalArgumentException("The rows of a file must be sorted by key");
+        }
+        lastKey = keys.key(keys.size() - 1);
+    }
+
+    private void checkShape(RowBlock block) {
+        boolean fits = block.columns().size() == columns.size();
+        for (int i = 0; fits && i < columns.size(); i++) {
+            fits = columns.get(i).type().isLong() == block.column(i) instanceof LongVector;
+        }
+        if (!fits) {
+            throw new IllegalArgumentException("A block does not hold the columns " + columns);
+        }
+    }
+
+    private static long stringBytes(RowBlock block, int from, int to) {
+        long total = 0;
+        for (ColumnVector column : block.columns()) {
+            if (column instanceof BytesVector bytes) {
+                total += bytes.valueBytes(from, to);
+            }
+        }
+        return total;
+    }
+}

@@ -1,0 +1,98 @@
+package io.tidewater.table.parquet;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.schema.Values;
+import io.tidewater.table.vector.BytesVector;
+import java.util.Arrays;
+
+/** Parquet's {@code PLAIN} for every type, and {@code DELTA_LENGTH_BYTE_ARRAY}, which keeps strings end to end. */
+final class PlainCodec {
+    private PlainCodec() {}
+
+    static void encode(long[] values, PhysicalType type, ByteOutput out) {
+        if (type == PhysicalType.BOOLEAN) {
+            BitPacking.pack(values, 0, values.length, 1, out);
+            return;
+        }
+        for (long value : values) {
+            switch (type) {
+                case INT32 -> out.writeInt((int) value);
+                case FLOAT -> out.writeInt(Float.floatToRawIntBits((float) Double.longBitsToDouble(value)));
+                default -> out.writeLong(value);
+            }
+        }
+    }
+
+    static long[] decodeLongs(ByteInput in, int count, PhysicalType type) {
+        byte[] bytes = in.array();
+        int start = in.position();
+        long[] values = new long[count];
+        switch (type) {
+            case BOOLEAN -> Arrays.setAll(values, i -> BitPacking.get(bytes, start, i, 1));
+            case INT32 -> Arrays.setAll(values, i -> Words.littleInt(bytes, start + i * Integer.BYTES));
+            case FLOAT ->
+                Arrays.setAll(
+                        values,
+                        i -> Double.doubleToRawLongBits(
+                                Float.intBitsToFloat(Words.littleInt(bytes, start + i * Float.BYTES))));
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    values[i] = Words.littleLong(bytes, start + i * Long.BYTES);
+                }
+            }
+        }
+        return values;
+    }
+
+    static void encode(BytesVector values, PhysicalType type, ByteOutput out) {
+        for (int row = 0; row < values.size(); row++) {
+            int length = values.length(row);
+            if (type == PhysicalType.BYTE_ARRAY) {
+                out.writeInt(length);
+            } else if (length != Values.WIDE_BYTES) {
+                throw new IllegalArgumentException("A UUID or wide numeric has %d bytes".formatted(length));
+            }
+            out.write(values.data(), values.start(row), length);
+        }
+    }
+
+    static BytesVector decodeBytes(ByteInput in, int count, PhysicalType type) {
+        int[] offsets = new int[count + 1];
+        if (type == PhysicalType.FIXED_16) {
+            int start = in.skip(count * Values.WIDE_BYTES);
+            Arrays.setAll(offsets, i -> start + i * Values.WIDE_BYTES);
+            return new BytesVector(in.array(), offsets, null, null);
+        }
+        byte[] data = new byte[in.remaining() - count * Integer.BYTES];
+        for (int i = 0; i < count; i++) {
+            int length = in.readInt();
+            System.arraycopy(in.array(), in.skip(length), data, offsets[i], length);
+            offsets[i + 1] = offsets[i] + length;
+        }
+        return new BytesVector(data, offsets, null, null);
+    }
+
+    static void encodeDeltaLength(BytesVector values, ByteOutput out) {
+        BytesVector flat = values.flatten();
+        int[] offsets = flat.offsets();
+        long[] lengths = new long[flat.size()];
+        for (int i = 0; i < lengths.length; i++) {
+            lengths[i] = (long) offsets[i + 1] - offsets[i];
+        }
+        DeltaCodec.encode(lengths, true, out);
+        out.write(flat.data(), offsets[0], offsets[lengths.length] - offsets[0]);
+    }
+
+    static BytesVector decodeDeltaLength(ByteInput in, int count) {
+        long[] lengths = DeltaCodec.decode(in, count, true);
+        int[] offsets = new int[count + 1];
+        offsets[0] = in.position();
+        for (int i = 0; i < count; i++) {
+            offsets[i + 1] = offsets[i] + (int) lengths[i];
+        }
+        in.check(offsets[count] - offsets[0] == in.remaining(), "its strings do not fill their page");
+        return new BytesVector(in.array(), offsets, null, null);
+    }
+}

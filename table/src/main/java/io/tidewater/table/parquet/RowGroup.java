@@ -1,0 +1,79 @@
+package io.tidewater.table.parquet;
+
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.RowBlock;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of a file's rows, one column of which is the unit of reading. Columns are found by id and returned under the
+ * type asked for. One that the file lacks reads as its initial default. The rows of one key may straddle two groups.
+ *
+ * @param chunks in the order of their bytes
+ */
+public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<ColumnChunk> chunks) {
+    public RowGroup {
+        chunks = List.copyOf(chunks);
+    }
+
+    public int endRow() {
+        return firstRow + rows;
+    }
+
+    /** Where the group's bytes start in the file. */
+    public int offset() {
+        return chunks.getFirst().offset();
+    }
+
+    public int length() {
+        return chunks.getLast().end() - offset();
+    }
+
+    public @Nullable ColumnChunk chunk(int columnId) {
+        for (ColumnChunk chunk : chunks) {
+            if (chunk.stats().columnId() == columnId) {
+                return chunk;
+            }
+        }
+        return null;
+    }
+
+    public ColumnStats stats(Column column) {
+        ColumnChunk chunk = chunk(column.id());
+        return chunk == null
+                ? ColumnStats.ofDefault(column, rows)
+                : chunk.stats().widenedTo(column.type());
+    }
+
+    /** Reads exactly the column's chunk, or nothing if there is none, and verifies its checksum. */
+    public ColumnVector read(ByteSource source, Column column) {
+        ColumnChunk chunk = chunk(column.id());
+        if (chunk == null) {
+            return ColumnVector.repeat(column.type(), column.initialDefault().orElse(null), rows);
+        }
+        return ChunkDecoder.decode(chunk, source.read(chunk.offset(), chunk.length()), rows, column);
+    }
+
+    /** Makes one read, from the first of the columns' chunks to the last. */
+    public RowBlock read(ByteSource source, List<Column> columns) {
+        List<ColumnChunk> wanted = columns.stream()
+                .map(column -> chunk(column.id()))
+                .filter(Objects::nonNull)
+                .toList();
+        int start = wanted.stream().mapToInt(ColumnChunk::offset).min().orElse(0);
+        int end = wanted.stream().mapToInt(ColumnChunk::end).max().orElse(0);
+        ByteSource fetched = wanted.size() > 1 ? source.fetched(start, end - start) : source;
+        return new RowBlock(
+                columns.stream().map(column -> read(fetched, column)).toList());
+    }
+
+    public Keys readKeys(ByteSource source, TableSchema table) {
+        return KeyEncoding.of(table).keys(read(source, table.keyColumns()).columns());
+    }
+}

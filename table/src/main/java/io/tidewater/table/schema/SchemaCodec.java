@@ -1,0 +1,58 @@
+package io.tidewater.table.schema;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import java.util.Optional;
+
+/** The stored form of a schema. Kinds are stored by name, so that they can be reordered. */
+public final class SchemaCodec {
+    private SchemaCodec() {}
+
+    public static void write(ByteOutput out, TableSchema table) {
+        out.writeVarLong(table.id());
+        out.writeVarLong(table.version());
+        out.writeString(table.namespace());
+        out.writeString(table.name());
+        out.writeList(table.columns(), column -> writeColumn(out, column));
+        out.writeList(table.keyColumnIds(), id -> out.writeVarLong(id.longValue()));
+    }
+
+    public static TableSchema read(ByteInput in) {
+        return new TableSchema(
+                in.readVarInt(),
+                in.readVarInt(),
+                in.readString(),
+                in.readString(),
+                in.readList(() -> readColumn(in)),
+                in.readList(in::readVarInt));
+    }
+
+    private static void writeColumn(ByteOutput out, Column column) {
+        out.writeVarLong(column.id());
+        out.writeString(column.name());
+        out.writeString(column.type().kind().name());
+        out.writeVarLong(column.type().precision());
+        out.writeZigZag(column.type().scale());
+        out.writeString(column.type().sourceName());
+        out.writeBoolean(column.nullable());
+        Values.write(out, column.initialDefault().orElse(null));
+    }
+
+    private static Column readColumn(ByteInput in) {
+        return new Column(
+                in.readVarInt(),
+                in.readString(),
+                new ColumnType(readKind(in), in.readVarInt(), (int) in.readZigZag(), in.readString()),
+                in.readBoolean(),
+                Optional.ofNullable(Values.read(in)));
+    }
+
+    private static ColumnType.Kind readKind(ByteInput in) {
+        String name = in.readString();
+        try {
+            return ColumnType.Kind.valueOf(name);
+        } catch (IllegalArgumentException _) {
+            throw in.damaged("it names an unknown type");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.tidewater.table.schema;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Words;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Ordering, widening and storing single values. */
+public final class Values {
+    /** The size of a UUID, and of a numeric too wide for a long. */
+    public static final int WIDE_BYTES = 16;
+
+    private static final int NULL = 0;
+    private static final int LONG = 1;
+    private static final int BYTES = 2;
+
+    private Values() {}
+
+    /** PostgreSQL's order, with text by bytes: the two zeros are equal, and NaN is above every number. */
+    public static int compare(ColumnType type, Value left, Value right) {
+        if (left instanceof Value.OfLong(long a) && right instanceof Value.OfLong(long b)) {
+            return isFloating(type) ? Long.compare(sortableDouble(a), sortableDouble(b)) : Long.compare(a, b);
+        }
+        byte[] a = ((Value.OfBytes) left).bytes();
+        byte[] b = ((Value.OfBytes) right).bytes();
+        boolean signed = type.kind() == ColumnType.Kind.NUMERIC;
+        return signed && a[0] != b[0] ? Byte.compare(a[0], b[0]) : Arrays.compareUnsigned(a, b);
+    }
+
+    public static boolean isFloating(ColumnType type) {
+        return type.kind() == ColumnType.Kind.REAL || type.kind() == ColumnType.Kind.DOUBLE;
+    }
+
+    /** Maps the bits of a double to a long that compares as {@link #compare} orders the double. */
+    public static long sortableDouble(long bits) {
+        long canonical = Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
+        return canonical ^ ((canonical >> 63) & Long.MAX_VALUE);
+    }
+
+    /** A value that was stored under an earlier, narrower type, in the form that it has under this one. */
+    public static Value widen(Value value, ColumnType type) {
+        if (!type.isLong() && value instanceof Value.OfLong(long unscaled)) {
+            byte[] wide = new byte[WIDE_BYTES];
+            putWide(wide, 0, unscaled);
+            return new Value.OfBytes(wide);
+        }
+        return value;
+    }
+
+    /** Writes an unscaled numeric in its 16-byte form. */
+    public static void putWide(byte[] target, int at, long unscaled) {
+        Words.putBigLong(target, at, unscaled >> 63);
+        Words.putBigLong(target, at + Long.BYTES, unscaled);
+    }
+
+    public static void write(ByteOutput out, @Nullable Value value) {
+        switch (value) {
+            case null -> out.write(NULL);
+            case Value.OfLong(long number) -> {
+                out.write(LONG);
+                out.writeZigZag(number);
+            }
+            case Value.OfBytes(byte[] bytes) -> {
+                out.write(BYTES);
+                out.writeSized(bytes);
+            }
+        }
+    }
+
+    public static @Nullable Value read(ByteInput in) {
+        int tag = in.readByte();
+        in.check(tag <= BYTES, "a value has an unknown tag");
+        return switch (tag) {
+            case LONG -> new Value.OfLong(in.readZigZag());
+            case BYTES -> new Value.OfBytes(in.readSized());
+            default -> null;
+        };
+    }
+}

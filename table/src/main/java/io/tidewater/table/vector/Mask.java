@@ -1,0 +1,128 @@
+package io.tidewater.table.vector;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The hidden rows of one file, by row number. Immutable, so snapshots can share it. */
+public final class Mask {
+    public static final Mask NONE = new Mask(new RoaringBitmap());
+
+    private final RoaringBitmap rows;
+    private final int count;
+
+    private Mask(RoaringBitmap rows) {
+        this.rows = rows;
+        this.count = rows.getCardinality();
+    }
+
+    public static Mask of(int... rows) {
+        return new Mask(RoaringBitmap.bitmapOf(rows));
+    }
+
+    /** Takes over the bitmap, which nobody may change afterwards. */
+    public static Mask wrap(RoaringBitmap rows) {
+        rows.runOptimize();
+        return rows.isEmpty() ? NONE : new Mask(rows);
+    }
+
+    /** The bitmap itself, for reading only. */
+    public RoaringBitmap bitmap() {
+        return rows;
+    }
+
+    public boolean isEmpty() {
+        return count == 0;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** How many of the rows {@code [from, to)} are hidden. */
+    public int count(int from, int to) {
+        return (int) rows.rangeCardinality(from, to);
+    }
+
+    public boolean hides(int row) {
+        return rows.contains(row);
+    }
+
+    public Mask union(Mask other) {
+        if (other.isEmpty()) {
+            return this;
+        }
+        return isEmpty() ? other : new Mask(RoaringBitmap.or(rows, other.rows));
+    }
+
+    public Mask minus(Mask other) {
+        return other.isEmpty() ? this : new Mask(RoaringBitmap.andNot(rows, other.rows));
+    }
+
+    public void forEach(IntConsumer action) {
+        rows.forEach((org.roaringbitmap.IntConsumer) action::accept);
+    }
+
+    /** The hidden rows of {@code [from, to)} as {@link Bits} that count from {@code from}, or null if there are none. */
+    public long @Nullable [] bits(int from, int to) {
+        PeekableIntIterator hidden = rows.getIntIterator();
+        hidden.advanceIfNeeded(from);
+        long[] words = null;
+        while (hidden.hasNext() && hidden.peekNext() < to) {
+            words = words == null ? Bits.allocate(to - from) : words;
+            Bits.set(words, hidden.next() - from);
+        }
+        return words;
+    }
+
+    /** The rows of {@code [from, to)} that are not hidden, counted from {@code from}. */
+    public int[] visibleRows(int from, int to) {
+        long[] hidden = bits(from, to);
+        return hidden == null ? IntStream.range(0, to - from).toArray() : Bits.clearBits(hidden, to - from);
+    }
+
+    public long retainedBytes() {
+        return rows.getLongSizeInBytes();
+    }
+
+    /** Writes runs of hidden rows as gaps and lengths, since one change tends to hide neighbouring rows. */
+    public void writeTo(ByteOutput out) {
+        for (long end = 0, start; (start = rows.nextValue((int) end)) >= 0; ) {
+            long gap = start - end;
+            end = rows.nextAbsentValue((int) start);
+            out.writeVarLong(end - start);
+            out.writeVarLong(gap);
+        }
+        out.writeVarLong(0);
+    }
+
+    public static Mask readFrom(ByteInput in) {
+        RoaringBitmap rows = new RoaringBitmap();
+        for (long end = 0, length; (length = in.readVarInt()) > 0; ) {
+            long start = end + in.readVarInt();
+            end = start + length;
+            in.check(end <= Integer.MAX_VALUE, "a row number is out of range");
+            rows.add(start, end);
+        }
+        return wrap(rows);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Mask mask && rows.equals(mask.rows);
+    }
+
+    @Override
+    public int hashCode() {
+        return count;
+    }
+
+    @Override
+    public String toString() {
+        return rows.toString();
+    }
+}
