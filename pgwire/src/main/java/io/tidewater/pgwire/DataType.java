@@ -13,6 +13,9 @@ import java.util.Arrays;
  *       other type as the UTF-8 text that PostgreSQL prints for it.
  * </ul>
  *
+ * <p>The infinities are plus and minus {@link Integer#MAX_VALUE} for dates and {@link Long#MAX_VALUE} for timestamps. An
+ * unscaled numeric cannot be NaN.
+ *
  * @param typmod the modifier as PostgreSQL encodes it, or -1 for none
  */
 public record DataType(PgType base, int typmod) {

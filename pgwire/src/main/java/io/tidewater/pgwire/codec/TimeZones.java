@@ -65,7 +65,7 @@ public final class TimeZones {
     private static Optional<ZoneId> regionOrOffset(String name) {
         String region = NAMES.get(name);
         if (region != null) {
-            return Optional.of(ZoneId.of(region));
+            return Optional.of(ZoneId.of(region).normalized());
         }
         Matcher posix = POSIX.matcher(name);
         if (!posix.matches()) {

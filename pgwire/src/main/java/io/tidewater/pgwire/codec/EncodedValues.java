@@ -1,0 +1,73 @@
+package io.tidewater.pgwire.codec;
+
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.Values;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Values that lie in one array of bytes and are decoded when asked for. Refilled for each statement or row. */
+public final class EncodedValues implements Values {
+    private byte[] bytes = {};
+    private ZoneId zone = ZoneOffset.UTC;
+    private int size;
+    private PgType[] types = {};
+    private boolean[] binary = {};
+    private int[] offsets = {};
+    private int[] lengths = {};
+
+    /** Starts over with {@code count} values, each of which must then be {@linkplain #set set}. */
+    public void reset(byte[] array, int count, ZoneId sessionZone) {
+        bytes = array;
+        size = count;
+        zone = sessionZone;
+        if (types.length < count) {
+            types = new PgType[count];
+            binary = new boolean[count];
+            offsets = new int[count];
+            lengths = new int[count];
+        }
+    }
+
+    /** @param length negative for NULL */
+    public void set(int index, PgType type, boolean isBinary, int offset, int length) {
+        types[index] = type;
+        binary[index] = isBinary;
+        offsets[index] = offset;
+        lengths[index] = length;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public PgType type(int index) {
+        return types[Objects.checkIndex(index, size)];
+    }
+
+    @Override
+    public boolean isNull(int index) {
+        return lengths[Objects.checkIndex(index, size)] < 0;
+    }
+
+    @Override
+    public void read(int index, DataType target, Datum into) {
+        if (isNull(index)) {
+            into.setNull();
+        } else {
+            Codecs.decode(types[index], binary[index], bytes, offsets[index], lengths[index], target, zone, into);
+        }
+    }
+
+    @Override
+    public @Nullable String text(int index) {
+        var value = new Datum();
+        read(index, DataType.of(type(index)), value);
+        return value.isNull() ? null : Codecs.format(DataType.of(type(index)), value, zone);
+    }
+}

@@ -1,0 +1,115 @@
+package io.tidewater.pgwire.codec;
+
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.PgType;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+
+/** Writes a value of a known type in its text or binary form. */
+final class Output {
+    private Output() {}
+
+    static void write(DataType type, boolean binary, Datum value, ZoneId zone, Buffer out) {
+        if (type.isLong()) {
+            writeLong(type, binary, value.asLong(), zone, out);
+        } else {
+            writeBytes(type, binary, value.array(), value.offset(), value.offset() + value.length(), zone, out);
+        }
+    }
+
+    static void writeLong(DataType type, boolean binary, long value, ZoneId zone, Buffer out) {
+        if (type.base() == PgType.NUMERIC) {
+            writeDecimal(binary, value, type.hasModifier() ? type.scale() : 0, out);
+        } else if (binary) {
+            binaryLong(type.base(), value, out);
+        } else {
+            textLong(type.base(), value, zone, out);
+        }
+    }
+
+    private static void textLong(PgType type, long value, ZoneId zone, Buffer out) {
+        switch (type) {
+            case BOOL -> out.put(value == 0 ? 'f' : 't');
+            case INT2, INT4, INT8, OID -> out.putDigits(value, 1);
+            case FLOAT4, FLOAT8 -> out.putAscii(Floats.format(type, Double.longBitsToDouble(value)));
+            case DATE -> DateTimes.formatDate(value, out);
+            case TIME -> DateTimes.formatTime(value, out);
+            case TIMESTAMP -> DateTimes.formatTimestamp(value, null, out);
+            case TIMESTAMPTZ -> DateTimes.formatTimestamp(value, zone, out);
+            default -> throw new IllegalArgumentException(type + " is not held as a long");
+        }
+    }
+
+    private static void binaryLong(PgType type, long value, Buffer out) {
+        switch (type) {
+            case BOOL -> out.put(value == 0 ? 0 : 1);
+            case INT2 -> out.putShort((int) value);
+            case INT4, OID -> out.putInt((int) value);
+            case INT8, FLOAT8, TIME -> out.putLong(value);
+            case FLOAT4 -> out.putInt(Float.floatToIntBits((float) Double.longBitsToDouble(value)));
+            case DATE -> out.putInt(DateTimes.dateToBinary(value));
+            case TIMESTAMP, TIMESTAMPTZ -> out.putLong(DateTimes.timestampToBinary(value));
+            default -> throw new IllegalArgumentException(type + " is not held as a long");
+        }
+    }
+
+    static void writeBytes(DataType type, boolean binary, byte[] bytes, int from, int to, ZoneId zone, Buffer out) {
+        PgType base = type.base();
+        if (type.isLong()) {
+            throw new IllegalArgumentException(type + " is not held as bytes");
+        } else if (type.isFixedNumeric()) {
+            writeDecimal(binary, Numerics.ofWide(bytes, from, type.scale()), out);
+        } else if (binary) {
+            binaryBytes(base, bytes, from, to, zone, out);
+        } else if (base == PgType.BYTEA) {
+            Strings.formatBytea(bytes, from, to, out);
+        } else if (base == PgType.UUID) {
+            Strings.formatUuid(bytes, from, out);
+        } else if (base == PgType.TIMESTAMPTZ_ARRAY) {
+            // Stored text carries the offsets of whoever wrote it.
+            out.putText(Codecs.normalize(Strings.trimmed(bytes, from, to), type, zone));
+        } else {
+            out.put(bytes, from, to - from);
+        }
+    }
+
+    private static void binaryBytes(PgType type, byte[] bytes, int from, int to, ZoneId zone, Buffer out) {
+        int start = out.size();
+        if (type.isArray()) {
+            PgArray.parse(Strings.trimmed(bytes, from, to)).writeBinary(type.element(), zone, out);
+        } else if (type == PgType.TIME) {
+            out.putLong(DateTimeParser.parse(type, bytes, from, to, zone));
+        } else if (type == PgType.INTERVAL) {
+            Interval.parse(Strings.trimmed(bytes, from, to)).writeBinary(out);
+        } else {
+            if (type == PgType.JSONB) {
+                out.put(1); // The version of the format.
+            }
+            out.put(bytes, from, to - from);
+            if (type == PgType.NUMERIC) {
+                Numerics.textToBinary(out, start);
+            }
+        }
+    }
+
+    static void writeDecimal(boolean binary, long unscaled, int scale, Buffer out) {
+        if (scale < 0) {
+            writeDecimal(binary, BigDecimal.valueOf(unscaled, scale), out);
+            return;
+        }
+        int start = out.size();
+        Numerics.format(unscaled, scale, out);
+        if (binary) {
+            Numerics.textToBinary(out, start);
+        }
+    }
+
+    static void writeDecimal(boolean binary, BigDecimal value, Buffer out) {
+        int start = out.size();
+        out.putAscii(value.setScale(Math.max(value.scale(), 0)).toPlainString());
+        if (binary) {
+            Numerics.textToBinary(out, start);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.tidewater.pgwire.server;
+
+import com.google.common.base.Ascii;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.RowWriter;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.session.SessionCommand;
+import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgwire.session.TransactionMode;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link SessionCommand}s. */
+final class CommandRunner {
+    private final Client client;
+    private final Session session;
+    private final Transaction transaction;
+    private final Namespace names;
+    private final SessionSettings settings;
+
+    CommandRunner(Client client, Session session, Transaction transaction, Namespace names) {
+        this.client = client;
+        this.session = session;
+        this.transaction = transaction;
+        this.names = names;
+        this.settings = client.settings();
+    }
+
+    List<Field> fields(SessionCommand command) {
+        List<String> columns = switch (command) {
+            case SessionCommand.Show(String name) -> List.of(settings.properName(name));
+            case SessionCommand.ShowAll _ -> List.of("name", "setting", "description");
+            default -> List.of();
+        };
+        return columns.stream().map(name -> Field.of(name, PgType.TEXT)).toList();
+    }
+
+    Result run(SessionCommand command) {
+        return switch (command) {
+            case SessionCommand.Begin(String tag, var mode) -> done(tag, () -> transaction.begin(mode));
+            case SessionCommand.End end -> transaction.end(end);
+            case SessionCommand.Savepoint(String name) -> done("SAVEPOINT", () -> transaction.savepoint(name));
+            case SessionCommand.Release(String name) -> done("RELEASE", () -> transaction.release(name));
+            case SessionCommand.RollbackTo(String name) -> done("ROLLBACK", () -> transaction.rollbackTo(name));
+            case SessionCommand.SetTransaction(var mode) -> done("SET", () -> transaction.changeMode(mode));
+            case SessionCommand.SetDefaultMode(var mode) -> done("SET", () -> setDefaultMode(mode));
+            case SessionCommand.Assign(String tag, String name, String value, boolean local) ->
+                done(tag, () -> settings.set(name, value, local));
+            case SessionCommand.ResetAll _ -> done("RESET", settings::resetAll);
+            case SessionCommand.Show(String name) -> shown(List.of(List.of(show(Ascii.toLowerCase(name)))));
+            case SessionCommand.ShowAll _ ->
+                shown(settings.all().entrySet().stream()
+                        .map(setting -> List.of(setting.getKey(), setting.getValue(), ""))
+                        .toList());
+            case SessionCommand.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
+            case SessionCommand.Deallocate(String name) -> deallocate(name);
+            case SessionCommand.NothingToDo(String tag) -> Result.Done.of(tag);
+        };
+    }
+
+    private void setDefaultMode(SessionCommand.ModeChange change) {
+        TransactionMode mode = change.applyTo(settings.state().defaultMode());
+        settings.set("default_transaction_isolation", mode.isolation().sqlName(), false);
+        settings.set("default_transaction_read_only", onOrOff(mode.readOnly()), false);
+    }
+
+    private String show(String name) {
+        String computed = session.show(name);
+        if (computed != null) {
+            return computed;
+        }
+        return switch (name) {
+            case "transaction_isolation" -> transaction.mode().isolation().sqlName();
+            case "transaction_read_only" -> onOrOff(transaction.mode().readOnly() || session.isStandby());
+            case "transaction_deferrable" -> "off";
+            case "in_hot_standby" -> onOrOff(session.isStandby());
+            case "session_authorization" -> client.user();
+            default -> settings.get(name);
+        };
+    }
+
+    private void discardAll() {
+        if (transaction.inBlock()) {
+            throw new PgException(SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        settings.resetAll();
+        names.closeStatements();
+    }
+
+    private Result deallocate(@Nullable String name) {
+        if (name == null) {
+            return done("DEALLOCATE ALL", names::closeStatements);
+        }
+        names.statement(name);
+        return done("DEALLOCATE", () -> names.closeStatement(name));
+    }
+
+    static String onOrOff(boolean value) {
+        return value ? "on" : "off";
+    }
+
+    private static Result done(String tag, Runnable effect) {
+        effect.run();
+        return Result.Done.of(tag);
+    }
+
+    private static Result shown(List<List<String>> rows) {
+        Iterator<List<String>> remaining = rows.iterator();
+        return new Result.Rows() {
+            @Override
+            public boolean next(RowWriter row) {
+                boolean more = remaining.hasNext();
+                if (more) {
+                    remaining.next().forEach(row::writeText);
+                }
+                return more;
+            }
+
+            @Override
+            public Result.Done done(long rowsSent) {
+                return Result.Done.of("SHOW");
+            }
+        };
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.session.SessionSettings;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An authenticated client, and the place where other threads cancel its statement or enforce its timeouts. */
+final class ConnectedClient implements Client {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectedClient.class);
+    private static final long NO_DEADLINE = 0;
+
+    private final StartupPacket startup;
+    private final int processId;
+    private final Socket socket;
+    private final SessionSettings settings;
+    private final MessageWriter out;
+    private @Nullable Transaction transaction;
+
+    // Guarded by this, so that a cancel cannot pass on to the next statement.
+    private @Nullable Session running;
+    private volatile long deadlineNanos = NO_DEADLINE;
+    private volatile @Nullable String cancelReason;
+
+    ConnectedClient(StartupPacket startup, int processId, Socket socket, SessionSettings settings, MessageWriter out) {
+        this.startup = startup;
+        this.processId = processId;
+        this.socket = socket;
+        this.settings = settings;
+        this.out = out;
+    }
+
+    void attach(Transaction current) {
+        transaction = current;
+    }
+
+    @Override
+    public String user() {
+        return startup.user();
+    }
+
+    @Override
+    public String database() {
+        return startup.database();
+    }
+
+    @Override
+    public int processId() {
+        return processId;
+    }
+
+    @Override
+    public SocketAddress address() {
+        return socket.getRemoteSocketAddress();
+    }
+
+    @Override
+    public SessionSettings settings() {
+        return settings;
+    }
+
+    @Override
+    public boolean inTransactionBlock() {
+        return transaction != null && transaction.inBlock();
+    }
+
+    @Override
+    public void reportParameter(String name, String value) {
+        out.parameterStatus(name, value);
+    }
+
+    @Override
+    public void notice(SqlState state, String message) {
+        boolean warning = state != SqlState.SUCCESSFUL_COMPLETION;
+        String level = settings.get("client_min_messages");
+        if (!level.equals("error") && (warning || !level.equals("warning"))) {
+            out.notice(warning ? "WARNING" : "NOTICE", new PgException(state, message));
+        }
+    }
+
+    @Override
+    public void checkCancelled() {
+        String reason = cancelReason;
+        if (reason != null) {
+            throw new PgException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason);
+        }
+    }
+
+    @Override
+    public void cancel() {
+        cancel("user request");
+    }
+
+    @Override
+    public void terminate() {
+        Connection.close(socket);
+        cancel("the end of its connection");
+    }
+
+    synchronized void startStatement(Session session) {
+        running = session;
+        startClock(settings.statementTimeout());
+    }
+
+    synchronized void endStatement() {
+        running = null;
+        deadlineNanos = NO_DEADLINE;
+        cancelReason = null;
+    }
+
+    /** Starts the timeout for an open block, which the client's next message ends. */
+    void startIdling() {
+        startClock(inTransactionBlock() ? settings.state().idleInTransactionTimeout() : Duration.ZERO);
+    }
+
+    void stopIdling() {
+        if (deadlineNanos != NO_DEADLINE) {
+            endStatement();
+        }
+    }
+
+    private void startClock(Duration timeout) {
+        if (!timeout.isZero()) {
+            deadlineNanos = (System.nanoTime() + timeout.toNanos()) | 1;
+        }
+    }
+
+    void checkDeadline(long nowNanos) {
+        if (deadlineNanos != NO_DEADLINE) {
+            enforceDeadline(nowNanos);
+        }
+    }
+
+    private synchronized void enforceDeadline(long nowNanos) {
+        if (deadlineNanos == NO_DEADLINE || nowNanos - deadlineNanos < 0) {
+            return;
+        }
+        deadlineNanos = NO_DEADLINE;
+        if (running != null) {
+            cancel("statement timeout");
+        } else {
+            LOG.info("Closing connection {}: it passed idle_in_transaction_session_timeout", processId);
+            terminate();
+        }
+    }
+
+    private synchronized void cancel(String reason) {
+        if (running != null && cancelReason == null) {
+            cancelReason = reason;
+            try {
+                running.cancel();
+            } catch (RuntimeException e) {
+                LOG.error("Cannot cancel the statement of connection {}", processId, e);
+            }
+        }
+    }
+}

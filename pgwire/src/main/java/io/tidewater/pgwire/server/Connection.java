@@ -1,0 +1,160 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgwire.session.SessionSettings;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One socket, from the first byte through TLS and authentication to its close. */
+final class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int PROTOCOL_3_0 = 3 << 16;
+    private static final int CANCEL_REQUEST = 80_877_102;
+    private static final int TLS_REQUEST = 80_877_103;
+    private static final int GSS_REQUEST = 80_877_104;
+    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(30);
+
+    private final PgServer server;
+    private final Socket socket;
+    private final int processId;
+    private final int secret = Buffer.intAt(ScramVerifier.randomBytes(4), 0);
+    private final long openedNanos = System.nanoTime();
+    private boolean encrypted;
+    private volatile @Nullable ConnectedClient client;
+
+    Connection(PgServer server, Socket socket, int processId) {
+        this.server = server;
+        this.socket = socket;
+        this.processId = processId;
+    }
+
+    void run() {
+        try (socket) {
+            socket.setTcpNoDelay(true);
+            socket.setKeepAlive(true);
+            var in = new MessageReader(socket.getInputStream(), server.messageBudgetMb);
+            var out = new MessageWriter(socket.getOutputStream());
+            try {
+                greet(in, out);
+            } catch (FatalException | PgException e) {
+                out.error("FATAL", e instanceof FatalException fatal ? fatal.error : (PgException) e);
+                out.flush();
+            } finally {
+                in.release();
+            }
+        } catch (IOException e) {
+            LOG.debug("Connection {} ended: {}", processId, e.toString());
+        } catch (RuntimeException e) {
+            LOG.error("Connection {} failed", processId, e);
+        }
+    }
+
+    private void greet(MessageReader in, MessageWriter out) throws IOException {
+        in.nextUntyped();
+        int code = in.readInt();
+        while (!encrypted && (code == TLS_REQUEST || code == GSS_REQUEST)) {
+            negotiateEncryption(code == TLS_REQUEST ? server.options.tls() : null, in, out);
+            in.nextUntyped();
+            code = in.readInt();
+        }
+        if (code == CANCEL_REQUEST) {
+            server.cancel(in.readInt(), in.readInt());
+            return;
+        }
+        if (code >>> 16 != 3) {
+            throw PgException.unsupported("frontend protocol " + (code >>> 16) + "." + (code & 0xffff));
+        }
+        StartupPacket startup = StartupPacket.read(in);
+        if (code != PROTOCOL_3_0 || !startup.unknownOptions().isEmpty()) {
+            out.negotiateVersion(PROTOCOL_3_0, startup.unknownOptions());
+        }
+        authenticate(startup.user(), in, out);
+        if (!server.sessionSlots.tryAcquire()) {
+            throw new FatalException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        }
+        try {
+            converse(startup, in, out);
+        } finally {
+            server.sessionSlots.release();
+        }
+    }
+
+    private void negotiateEncryption(@Nullable SSLContext tls, MessageReader in, MessageWriter out) throws IOException {
+        out.buffer.put(tls == null ? 'N' : 'S');
+        out.flush();
+        if (tls != null) {
+            var secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
+            in.switchTo(secure.getInputStream());
+            out.switchTo(secure.getOutputStream());
+            encrypted = true;
+        }
+    }
+
+    private void authenticate(String user, MessageReader in, MessageWriter out) throws IOException {
+        if (server.options.tls() != null
+                && !encrypted
+                && !socket.getInetAddress().isLoopbackAddress()) {
+            throw new FatalException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "this server requires TLS; connect with sslmode=require");
+        }
+        ScramVerifier verifier =
+                server.backend.verifier(user).orElseGet(() -> ScramVerifier.decoy(server.decoySecret, user));
+        if (!ScramExchange.run(verifier, in, out)) {
+            throw new FatalException(
+                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+        }
+    }
+
+    private void converse(StartupPacket startup, MessageReader in, MessageWriter out) throws IOException {
+        var settings = new SessionSettings(server.backend.settings(), startup.settings());
+        var connected = new ConnectedClient(startup, processId, socket, settings, out);
+        try (Session session = server.backend.open(connected)) {
+            var conversation = new Conversation(connected, session, in, out);
+            client = connected;
+            in.allowLargeMessages();
+            out.backendKey(processId, secret);
+            conversation.run();
+        }
+    }
+
+    Optional<ConnectedClient> client() {
+        return Optional.ofNullable(client);
+    }
+
+    void cancel(int presentedSecret) {
+        if (presentedSecret == secret) {
+            client().ifPresent(Client::cancel);
+        }
+    }
+
+    void checkDeadline(long nowNanos) {
+        ConnectedClient connected = client;
+        if (connected != null) {
+            connected.checkDeadline(nowNanos);
+        } else if (nowNanos - openedNanos > AUTHENTICATION_TIMEOUT.toNanos()) {
+            terminate();
+        }
+    }
+
+    void terminate() {
+        client().ifPresentOrElse(Client::terminate, () -> close(socket));
+    }
+
+    static void close(Socket socket) {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            LOG.debug("Cannot close {}", socket, e);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.session.SessionCommand;
+import io.tidewater.pgwire.sql.Lexer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simple and extended query protocols, for one authenticated connection. */
+final class Conversation {
+    private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
+
+    private final ConnectedClient client;
+    private final Session session;
+    private final MessageReader in;
+    private final MessageWriter out;
+    private final Namespace names = new Namespace();
+    private final Transaction transaction;
+    private final CommandRunner commands;
+    private final PortalRunner portals;
+    private final BiConsumer<String, String> reportParameter;
+    private boolean skippingToSync;
+    private boolean reportedStandby;
+
+    Conversation(ConnectedClient client, Session session, MessageReader in, MessageWriter out) {
+        this.client = client;
+        this.session = session;
+        this.in = in;
+        this.out = out;
+        this.transaction = new Transaction(client, session, names::closePortals);
+        this.commands = new CommandRunner(client, session, transaction, names);
+        this.portals = new PortalRunner(client, session, transaction, commands, in, out);
+        this.reportParameter = out::parameterStatus;
+        client.attach(transaction);
+    }
+
+    void run() throws IOException {
+        try {
+            out.parameterStatus("session_authorization", client.user());
+            reportStandby();
+            ready();
+            for (char type = in.next(); type != 'X'; type = in.next()) {
+                client.stopIdling();
+                if (!skippingToSync || type == 'S') {
+                    handle(type);
+                }
+                out.flushIfFull();
+            }
+        } finally {
+            transaction.finish(false);
+        }
+    }
+
+    private void handle(char type) throws IOException {
+        boolean endsExchange = type == 'Q' || type == 'S' || type == 'F';
+        try {
+            dispatch(type);
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+            out.error("ERROR", forClient(e));
+            transaction.fail();
+            skippingToSync = true;
+            if (!endsExchange) {
+                out.flush();
+            }
+        }
+        if (endsExchange) {
+            ready();
+        }
+    }
+
+    private void dispatch(char type) throws IOException {
+        switch (type) {
+            case 'Q' -> query();
+            case 'P' -> parse();
+            case 'B' -> bind();
+            case 'D' -> describe();
+            case 'E' -> complete(portals.run(names.portal(in.readString()), in.readInt()));
+            case 'C' -> close();
+            case 'H' -> out.flush();
+            case 'S' -> transaction.commitIfImplicit();
+            case 'F' -> throw PgException.unsupported("a fast-path function call");
+            case 'd', 'c', 'f' -> {} // The rest of a COPY that failed.
+            default ->
+                throw new FatalException(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) type);
+        }
+    }
+
+    private void query() throws IOException {
+        String sql = in.readString();
+        in.expectEnd();
+        List<Lexer.Span> statements = Lexer.split(sql);
+        if (statements.isEmpty()) {
+            out.send(MessageWriter.EMPTY_QUERY);
+            transaction.commitIfImplicit();
+        }
+        for (int i = 0; i < statements.size(); i++) {
+            Prepared prepared = prepare(statements.get(i), List.of());
+            Portal portal = names.portalToBind("");
+            portal.bind(prepared);
+            if (!prepared.fields().isEmpty()) {
+                out.rowDescription(prepared.fields(), portal.binaryColumns());
+            }
+            Result.Done done = portals.run(portal, 0);
+            if (i == statements.size() - 1) {
+                transaction.commitIfImplicit(); // First, so that a failed commit is not preceded by a success.
+            }
+            complete(done);
+        }
+    }
+
+    private void parse() {
+        String name = in.readString();
+        List<Lexer.Span> statements = Lexer.split(in.readString());
+        List<PgType> types = new ArrayList<>();
+        for (int remaining = in.readUnsignedShort(); remaining > 0; remaining--) {
+            int oid = in.readInt();
+            types.add(
+                    oid == 0
+                            ? PgType.UNKNOWN
+                            : PgType.byOid(oid)
+                                    .orElseThrow(
+                                            () -> PgException.unsupported("a parameter of the type with OID " + oid)));
+        }
+        in.expectEnd();
+        if (statements.size() > 1) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        names.addStatement(
+                name,
+                statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types));
+        out.send(MessageWriter.PARSE_COMPLETE);
+    }
+
+    private Prepared prepare(Lexer.Span span, List<PgType> declaredTypes) {
+        client.startStatement(session);
+        try {
+            Optional<SessionCommand> command = SessionCommand.parse(span.sql());
+            if (command.isPresent()) {
+                return new Prepared.Command(command.get(), declaredTypes, commands.fields(command.get()));
+            }
+            transaction.checkNotFailed();
+            Statement statement = session.prepare(span.sql(), declaredTypes);
+            List<PgType> types = new ArrayList<>(statement.parameterTypes());
+            // A client may declare parameters that the statement does not use.
+            types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
+            return new Prepared.OfSession(statement, types, statement.fields());
+        } catch (PgException e) {
+            throw e.position() > 0 ? e.at(e.position() - 1 + span.offset()) : e;
+        } finally {
+            client.endStatement();
+        }
+    }
+
+    private void bind() {
+        Portal portal = names.portalToBind(in.readString());
+        portal.bind(names.statement(in.readString()), in, client.settings().zone());
+        out.send(MessageWriter.BIND_COMPLETE);
+    }
+
+    private void describe() {
+        if (concernsStatement()) {
+            Prepared statement = names.statement(in.readString());
+            out.parameterDescription(statement.parameterTypes());
+            out.rowDescription(
+                    statement.fields(), new boolean[statement.fields().size()]);
+        } else {
+            Portal portal = names.portal(in.readString());
+            out.rowDescription(portal.prepared().fields(), portal.binaryColumns());
+        }
+    }
+
+    private void close() {
+        if (concernsStatement()) {
+            names.closeStatement(in.readString());
+        } else {
+            names.closePortal(in.readString());
+        }
+        out.send(MessageWriter.CLOSE_COMPLETE);
+    }
+
+    private boolean concernsStatement() {
+        char kind = in.readByte();
+        if (kind != 'S' && kind != 'P') {
+            throw MessageReader.malformed();
+        }
+        return kind == 'S';
+    }
+
+    private void complete(Result.@Nullable Done done) {
+        if (done != null) {
+            out.commandComplete(done);
+        }
+    }
+
+    private void ready() throws IOException {
+        skippingToSync = false;
+        client.settings().reportChanges(reportParameter);
+        if (session.isStandby() != reportedStandby) {
+            reportStandby();
+        }
+        out.readyForQuery(transaction.status().code);
+        client.startIdling();
+    }
+
+    private void reportStandby() {
+        reportedStandby = session.isStandby();
+        out.parameterStatus("in_hot_standby", CommandRunner.onOrOff(reportedStandby));
+    }
+
+    private static PgException forClient(Throwable failure) {
+        if (failure instanceof PgException expected) {
+            return expected;
+        }
+        if (failure instanceof StackOverflowError) {
+            return new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
+        }
+        LOG.error("A statement failed unexpectedly", failure);
+        return failure instanceof OutOfMemoryError
+                ? new PgException(SqlState.OUT_OF_MEMORY, "out of memory")
+                : new PgException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+    }
+}

@@ -1,0 +1,189 @@
+package io.tidewater.pgwire.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgwire.codec.Strings;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Frames a client's messages and reads the fields of the current one. Small messages are read in place; a large one
+ * gets an array of its own, paid for from a budget that all connections share.
+ */
+final class MessageReader {
+    /** Room for two values of 64 MB in hexadecimal. */
+    static final int MAX_MESSAGE_MB = 257;
+
+    private static final int MAX_UNAUTHENTICATED_BYTES = 10_000;
+    private static final int WINDOW_BYTES = 1 << 15;
+
+    private final Semaphore budgetMb;
+    private final byte[] window = new byte[WINDOW_BYTES];
+    private InputStream in;
+    private int windowAt;
+    private int windowEnd;
+    private int maxBytes = MAX_UNAUTHENTICATED_BYTES;
+    private int heldMb;
+
+    private byte[] body = window;
+    private int at;
+    private int end;
+
+    MessageReader(InputStream in, Semaphore budgetMb) {
+        this.in = in;
+        this.budgetMb = budgetMb;
+    }
+
+    /** Moves to an encrypted stream. Bytes that came before it must not be taken as part of it. */
+    void switchTo(InputStream encrypted) throws FatalException {
+        if (windowAt != windowEnd) {
+            throw new FatalException(SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+        }
+        in = encrypted;
+    }
+
+    void allowLargeMessages() {
+        maxBytes = MAX_MESSAGE_MB << 20;
+    }
+
+    /** Waits for the next message and returns its type. */
+    char next() throws IOException {
+        release();
+        fill(1);
+        char type = (char) (window[windowAt++] & 0xff);
+        nextUntyped();
+        return type;
+    }
+
+    /** Waits for a message without a type byte, as the first ones are. */
+    void nextUntyped() throws IOException {
+        fill(4);
+        int length = Buffer.intAt(window, windowAt) - 4;
+        windowAt += 4;
+        if (length < 0 || length > maxBytes) {
+            throw new FatalException(
+                    length < 0 ? SqlState.PROTOCOL_VIOLATION : SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "invalid message length %d: the limit is %d bytes".formatted(length, maxBytes));
+        }
+        if (length <= window.length) {
+            fill(length);
+            at = windowAt;
+            windowAt += length;
+        } else {
+            readLarge(length);
+        }
+        end = at + length;
+    }
+
+    private void readLarge(int length) throws IOException {
+        int megabytes = length >> 20;
+        if (!Uninterruptibles.tryAcquireUninterruptibly(budgetMb, megabytes, Duration.ofSeconds(30))) {
+            throw new FatalException(SqlState.OUT_OF_MEMORY, "too many large messages are being received at once");
+        }
+        heldMb = megabytes;
+        body = new byte[length];
+        int buffered = windowEnd - windowAt;
+        System.arraycopy(window, windowAt, body, 0, buffered);
+        windowAt = windowEnd;
+        at = 0;
+        if (in.readNBytes(body, buffered, length - buffered) < length - buffered) {
+            throw new EOFException();
+        }
+    }
+
+    private void fill(int count) throws IOException {
+        if (windowEnd - windowAt >= count) {
+            return;
+        }
+        System.arraycopy(window, windowAt, window, 0, windowEnd - windowAt);
+        windowEnd -= windowAt;
+        windowAt = 0;
+        while (windowEnd < count) {
+            int read = in.read(window, windowEnd, window.length - windowEnd);
+            if (read < 0) {
+                throw new EOFException();
+            }
+            windowEnd += read;
+        }
+    }
+
+    /** Lets go of the current message. */
+    void release() {
+        body = window;
+        if (heldMb > 0) {
+            budgetMb.release(heldMb);
+            heldMb = 0;
+        }
+    }
+
+    /** Whether {@link #array} belongs to this message alone, so that it may be kept without a copy. */
+    boolean isLarge() {
+        return body.length > WINDOW_BYTES;
+    }
+
+    byte[] array() {
+        return body;
+    }
+
+    int offset() {
+        return at;
+    }
+
+    int remaining() {
+        return end - at;
+    }
+
+    /** Passes over {@code count} bytes and returns their offset. */
+    int skip(int count) {
+        if (count < 0 || count > end - at) {
+            throw malformed();
+        }
+        at += count;
+        return at - count;
+    }
+
+    char readByte() {
+        return (char) (body[skip(1)] & 0xff);
+    }
+
+    int readUnsignedShort() {
+        return Buffer.shortAt(body, skip(2)) & 0xffff;
+    }
+
+    int readInt() {
+        return Buffer.intAt(body, skip(4));
+    }
+
+    String readString() {
+        int zero = at;
+        while (zero < end && body[zero] != 0) {
+            zero++;
+        }
+        String text = readText(zero - at);
+        skip(1);
+        return text;
+    }
+
+    String readText(int length) {
+        int start = skip(length);
+        Strings.checkUtf8(body, start, at);
+        return length == 0 ? "" : new String(body, start, length, UTF_8);
+    }
+
+    void expectEnd() {
+        if (at != end) {
+            throw malformed();
+        }
+    }
+
+    static PgException malformed() {
+        return new PgException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
+    }
+}

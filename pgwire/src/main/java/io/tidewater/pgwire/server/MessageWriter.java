@@ -1,0 +1,210 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.codec.Buffer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Buffers the server's messages. They leave on {@link #flush}, or when enough have gathered. */
+final class MessageWriter {
+    static final char PARSE_COMPLETE = '1';
+    static final char BIND_COMPLETE = '2';
+    static final char CLOSE_COMPLETE = '3';
+    static final char COPY_DONE = 'c';
+    static final char EMPTY_QUERY = 'I';
+    static final char PORTAL_SUSPENDED = 's';
+
+    private static final int FLUSH_BYTES = 1 << 16;
+
+    final Buffer buffer = new Buffer(1 << 12);
+
+    /** Notices and parameter changes, which a session may raise while half a row is written. */
+    private final Buffer asides = new Buffer(256);
+
+    private OutputStream out;
+    private int unfinished = -1;
+
+    MessageWriter(OutputStream out) {
+        this.out = out;
+    }
+
+    void switchTo(OutputStream encrypted) {
+        out = encrypted;
+    }
+
+    void begin(char type) {
+        unfinished = open(buffer, type);
+    }
+
+    void end() {
+        close(buffer, unfinished);
+        unfinished = -1;
+    }
+
+    /** Takes back a message that was begun and not ended, if there is one. */
+    void abandon() {
+        if (unfinished >= 0) {
+            buffer.truncate(unfinished);
+            unfinished = -1;
+        }
+    }
+
+    void send(char type) {
+        begin(type);
+        end();
+    }
+
+    void authentication(int kind, String data) {
+        begin('R');
+        buffer.putInt(kind);
+        buffer.putText(data);
+        end();
+    }
+
+    void backendKey(int processId, int secret) {
+        begin('K');
+        buffer.putInt(processId);
+        buffer.putInt(secret);
+        end();
+    }
+
+    void negotiateVersion(int version, List<String> unknownOptions) {
+        begin('v');
+        buffer.putInt(version);
+        buffer.putInt(unknownOptions.size());
+        unknownOptions.forEach(option -> putString(buffer, option));
+        end();
+    }
+
+    void parameterDescription(List<PgType> types) {
+        begin('t');
+        buffer.putShort(types.size());
+        types.forEach(type -> buffer.putInt(type.oid()));
+        end();
+    }
+
+    void rowDescription(List<Field> fields, boolean[] binary) {
+        if (fields.isEmpty()) {
+            send('n');
+            return;
+        }
+        begin('T');
+        buffer.putShort(fields.size());
+        for (int i = 0; i < fields.size(); i++) {
+            DataType type = fields.get(i).type();
+            putString(buffer, fields.get(i).name());
+            buffer.putInt(0); // No table,
+            buffer.putShort(0); // and no column of one.
+            buffer.putInt(type.base().oid());
+            buffer.putShort(type.base().size());
+            buffer.putInt(type.typmod());
+            buffer.putShort(binary[i] ? 1 : 0);
+        }
+        end();
+    }
+
+    /** Starts a COPY in the text format: {@code G} from the client, {@code H} to it. */
+    void copyResponse(char type, int columns) {
+        begin(type);
+        buffer.put(0);
+        buffer.putShort(columns);
+        buffer.put(new byte[2 * columns]);
+        end();
+    }
+
+    void commandComplete(Result.Done done) {
+        sendAsides();
+        begin('C');
+        buffer.putAscii(done.command());
+        if (done.rows() >= 0) {
+            buffer.put(' ');
+            buffer.putDigits(done.rows(), 1);
+        }
+        buffer.put(0);
+        end();
+    }
+
+    void readyForQuery(char status) throws IOException {
+        sendAsides();
+        begin('Z');
+        buffer.put(status);
+        end();
+        flush();
+    }
+
+    void parameterStatus(String name, String value) {
+        int start = open(asides, 'S');
+        putString(asides, name);
+        putString(asides, value);
+        close(asides, start);
+    }
+
+    void notice(String severity, PgException notice) {
+        putReport(asides, 'N', severity, notice);
+    }
+
+    void error(String severity, PgException error) {
+        abandon();
+        sendAsides();
+        putReport(buffer, 'E', severity, error);
+    }
+
+    void flushIfFull() throws IOException {
+        if (buffer.size() >= FLUSH_BYTES) {
+            flush();
+        }
+    }
+
+    void flush() throws IOException {
+        out.write(buffer.array(), 0, buffer.size());
+        buffer.clear();
+    }
+
+    private void sendAsides() {
+        if (asides.size() > 0) {
+            buffer.put(asides.array(), 0, asides.size());
+            asides.clear();
+        }
+    }
+
+    private static void putReport(Buffer to, char type, String severity, PgException report) {
+        int start = open(to, type);
+        putField(to, 'S', severity);
+        putField(to, 'V', severity);
+        putField(to, 'C', report.state().code());
+        putField(to, 'M', report.getMessage());
+        putField(to, 'D', report.detail());
+        putField(to, 'H', report.hint());
+        putField(to, 'P', report.position() > 0 ? Integer.toString(report.position()) : null);
+        // Drivers prepare a statement anew when they see this routine's name.
+        putField(to, 'R', report.getMessage().equals(Portal.RESULT_TYPE_CHANGED) ? "RevalidateCachedQuery" : null);
+        to.put(0);
+        close(to, start);
+    }
+
+    private static void putField(Buffer to, char code, @Nullable String value) {
+        if (value != null) {
+            to.put(code);
+            putString(to, value);
+        }
+    }
+
+    private static void putString(Buffer to, String text) {
+        to.putText(text.replace('\0', '?'));
+        to.put(0);
+    }
+
+    private static int open(Buffer to, char type) {
+        to.put(type);
+        return to.extend(4) - 1;
+    }
+
+    private static void close(Buffer to, int start) {
+        to.setInt(start + 1, to.size() - start - 1);
+    }
+}

@@ -1,0 +1,145 @@
+package io.tidewater.pgwire.server;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves PostgreSQL's protocol, version 3.0, with a virtual thread and blocking I/O for each connection. */
+public final class PgServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
+    private static final int MAX_UNAUTHENTICATED = 1000;
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
+
+    final ServerOptions options;
+    final Backend backend;
+    final Semaphore sessionSlots;
+    final Semaphore messageBudgetMb;
+    final byte[] decoySecret = ScramVerifier.randomBytes(32);
+
+    private final ServerSocket listener;
+    private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("sql-", 1).factory());
+    private final Thread acceptor =
+            Thread.ofPlatform().daemon().name("sql-accept").unstarted(this::accept);
+
+    private PgServer(ServerOptions options, Backend backend, ServerSocket listener) {
+        this.options = options;
+        this.backend = backend;
+        this.listener = listener;
+        this.sessionSlots = new Semaphore(options.maxConnections());
+        long quarterOfHeapMb = Runtime.getRuntime().maxMemory() / 4 >> 20;
+        this.messageBudgetMb = new Semaphore(Math.clamp(quarterOfHeapMb, MessageReader.MAX_MESSAGE_MB, 1 << 20));
+    }
+
+    /** @throws UncheckedIOException if the address is taken */
+    public static PgServer start(ServerOptions options, Backend backend) {
+        InetSocketAddress address = options.address();
+        try {
+            var listener = new ServerSocket(
+                    address.getPort(), MAX_UNAUTHENTICATED, requireNonNull(address.getAddress(), "unknown host"));
+            var server = new PgServer(options, backend, listener);
+            server.acceptor.start();
+            // Not a virtual thread: timeouts must fire even while busy statements hold every carrier.
+            Thread.ofPlatform().daemon().name("sql-timeouts").start(server::watchDeadlines);
+            return server;
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "Cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), e.getMessage()),
+                    e);
+        }
+    }
+
+    public int port() {
+        return listener.getLocalPort();
+    }
+
+    /** The clients that have a session now. */
+    public List<Client> clients() {
+        return connections.values().stream()
+                .<Client>flatMap(it -> it.client().stream())
+                .toList();
+    }
+
+    void cancel(int processId, int secret) {
+        Connection target = connections.get(processId);
+        if (target != null) {
+            target.cancel(secret);
+        }
+    }
+
+    private void accept() {
+        int processId = 0;
+        while (!listener.isClosed()) {
+            try {
+                Socket socket = listener.accept();
+                if (connections.size()
+                        >= options.maxConnections() - sessionSlots.availablePermits() + MAX_UNAUTHENTICATED) {
+                    socket.close();
+                    continue;
+                }
+                do {
+                    processId = processId % Integer.MAX_VALUE + 1;
+                } while (connections.containsKey(processId));
+                serve(processId, new Connection(this, socket, processId));
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    LOG.warn("Cannot accept a SQL connection: {}", e.getMessage());
+                    LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
+                }
+            }
+        }
+    }
+
+    private void serve(int processId, Connection connection) {
+        connections.put(processId, connection);
+        threads.execute(() -> {
+            try {
+                connection.run();
+            } finally {
+                connections.remove(processId);
+            }
+        });
+    }
+
+    private void watchDeadlines() {
+        while (!listener.isClosed()) {
+            LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
+            long now = System.nanoTime();
+            connections.values().forEach(connection -> connection.checkDeadline(now));
+        }
+    }
+
+    /** Drops every connection, and waits a while for the sessions to close. */
+    @Override
+    public void close() {
+        try {
+            listener.close();
+            acceptor.join();
+            connections.values().forEach(Connection::terminate);
+            threads.shutdown();
+            if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {
+                LOG.warn("{} SQL sessions did not end when asked to", connections.size());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

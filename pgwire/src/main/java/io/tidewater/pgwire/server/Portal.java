@@ -1,0 +1,143 @@
+package io.tidewater.pgwire.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgwire.codec.EncodedValues;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A statement with its parameters, and the rows that it has yet to send. The unnamed portal is bound again and again. */
+final class Portal {
+    static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Portal.class);
+    private static final boolean[] NO_FORMATS = {};
+
+    final EncodedValues parameters = new EncodedValues();
+
+    private final Buffer bindMessage = new Buffer(0);
+    private @Nullable Prepared prepared;
+    private boolean[] binaryColumns = NO_FORMATS;
+    private boolean started;
+    private Result.@Nullable Rows rows;
+
+    /** Binds a statement of the simple protocol, which has no parameters and answers in text. */
+    void bind(Prepared statement) {
+        close();
+        if (!statement.parameterTypes().isEmpty()) {
+            throw new PgException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+        }
+        binaryColumns = statement.fields().isEmpty()
+                ? NO_FORMATS
+                : new boolean[statement.fields().size()];
+        prepared = statement;
+    }
+
+    /** Binds from the rest of a Bind message. */
+    void bind(Prepared statement, MessageReader in, ZoneId zone) {
+        close();
+        byte[] bytes = in.array();
+        int shift = 0;
+        if (!in.isLarge()) {
+            bindMessage.put(bytes, in.offset(), in.remaining());
+            shift = in.offset();
+        }
+        int formatCount = in.readUnsignedShort();
+        int formats = in.skip(2 * formatCount);
+        List<PgType> types = statement.parameterTypes();
+        int count = in.readUnsignedShort();
+        if (count != types.size()) {
+            throw new PgException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "bind message supplies %d parameters, but the statement requires %d"
+                            .formatted(count, types.size()));
+        }
+        parameters.reset(in.isLarge() ? bytes : bindMessage.array(), count, zone);
+        for (int i = 0; i < count; i++) {
+            int length = in.readInt();
+            int offset = in.skip(length == -1 ? 0 : length) - shift;
+            parameters.set(i, types.get(i), isBinary(bytes, formats, formatCount, i, count), offset, length);
+        }
+        readResultFormats(in, statement.fields().size());
+        prepared = statement;
+    }
+
+    private void readResultFormats(MessageReader in, int columns) {
+        int formatCount = in.readUnsignedShort();
+        int formats = in.skip(2 * formatCount);
+        in.expectEnd();
+        binaryColumns = columns == 0 ? NO_FORMATS : new boolean[columns];
+        for (int i = 0; i < columns; i++) {
+            binaryColumns[i] = isBinary(in.array(), formats, formatCount, i, columns);
+        }
+    }
+
+    /** No format codes mean text, and a single one applies to all values. */
+    private static boolean isBinary(byte[] bytes, int formats, int formatCount, int index, int valueCount) {
+        if (formatCount > 1 && formatCount != valueCount) {
+            throw new PgException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "bind message has %d formats for %d values".formatted(formatCount, valueCount));
+        }
+        int code = formatCount == 0 ? 0 : Buffer.shortAt(bytes, formats + (formatCount == 1 ? 0 : 2 * index));
+        if (code != 0 && code != 1) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+        }
+        return code == 1;
+    }
+
+    boolean isBound() {
+        return prepared != null;
+    }
+
+    Prepared prepared() {
+        return requireNonNull(prepared);
+    }
+
+    boolean[] binaryColumns() {
+        return binaryColumns;
+    }
+
+    /** Returns whether this is the first time that the portal runs. */
+    boolean start() {
+        boolean first = !started;
+        started = true;
+        return first;
+    }
+
+    Result.@Nullable Rows rows() {
+        return rows;
+    }
+
+    void hold(Result.Rows open) {
+        rows = open;
+    }
+
+    void closeRows() {
+        Result.Rows open = rows;
+        rows = null;
+        if (open != null) {
+            try {
+                open.close();
+            } catch (RuntimeException e) {
+                LOG.error("Cannot close a result", e); // The transaction must still be able to end.
+            }
+        }
+    }
+
+    void close() {
+        closeRows();
+        prepared = null;
+        started = false;
+        bindMessage.clear();
+        parameters.reset(bindMessage.array(), 0, ZoneOffset.UTC);
+    }
+}

@@ -1,0 +1,201 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.session.SessionCommand;
+import io.tidewater.pgwire.session.SessionCommand.ModeChange;
+import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgwire.session.TransactionMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's transaction status.
+ *
+ * <pre>
+ * IMPLICIT -BEGIN-> BLOCK -error-> FAILED -ROLLBACK TO-> BLOCK
+ * any -COMMIT or ROLLBACK-> IMPLICIT;  IMPLICIT ends by itself at Sync, or at an error
+ * </pre>
+ */
+final class Transaction {
+    enum Status {
+        IMPLICIT('I'),
+        BLOCK('T'),
+        FAILED('E');
+
+        final char code;
+
+        Status(char code) {
+            this.code = code;
+        }
+    }
+
+    private record Savepoint(String name, SessionSettings.State settings) {}
+
+    private static final int MAX_SAVEPOINTS = 10_000;
+    private static final Result.Done COMMITTED = Result.Done.of("COMMIT");
+    private static final Result.Done ROLLED_BACK = Result.Done.of("ROLLBACK");
+
+    private final Client client;
+    private final Session session;
+    private final Runnable closePortals;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private Status status = Status.IMPLICIT;
+    private @Nullable TransactionMode mode;
+    private boolean sessionBegun;
+
+    Transaction(Client client, Session session, Runnable closePortals) {
+        this.client = client;
+        this.session = session;
+        this.closePortals = closePortals;
+    }
+
+    Status status() {
+        return status;
+    }
+
+    boolean inBlock() {
+        return status != Status.IMPLICIT;
+    }
+
+    TransactionMode mode() {
+        return mode != null ? mode : client.settings().state().defaultMode();
+    }
+
+    void checkNotFailed() {
+        if (status == Status.FAILED) {
+            throw new PgException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    /** Lets the session run a statement. */
+    void enterSession() {
+        if (!sessionBegun) {
+            mode = mode();
+            session.begin(mode);
+            sessionBegun = true;
+        }
+    }
+
+    void begin(ModeChange change) {
+        if (inBlock()) {
+            client.notice(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        changeMode(change);
+        status = Status.BLOCK;
+    }
+
+    void changeMode(ModeChange change) {
+        TransactionMode changed = change.applyTo(mode());
+        if (sessionBegun && changed.isolation() != mode().isolation()) {
+            throw new PgException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+        if (sessionBegun && changed.readOnly() != mode().readOnly() && !session.neverWrites()) {
+            throw PgException.unsupported("changing a transaction's access mode after its first query");
+        }
+        mode = changed;
+    }
+
+    Result.Done end(SessionCommand.End command) {
+        if (command.chain()) {
+            requireBlock("AND CHAIN");
+        } else if (!inBlock()) {
+            client.notice(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+        }
+        TransactionMode ended = mode();
+        boolean commit = command.commit() && status != Status.FAILED;
+        finish(commit);
+        if (command.chain()) {
+            status = Status.BLOCK;
+            mode = ended;
+        }
+        return commit ? COMMITTED : ROLLED_BACK;
+    }
+
+    void commitIfImplicit() {
+        if (!inBlock()) {
+            finish(true);
+        }
+    }
+
+    /** Reacts to an error. Locks and snapshots go at once, unless a savepoint may revive the block. */
+    void fail() {
+        if (!inBlock()) {
+            finish(false);
+            return;
+        }
+        status = Status.FAILED;
+        if (savepoints.isEmpty()) {
+            leaveSession(false);
+        }
+    }
+
+    void finish(boolean commit) {
+        status = Status.IMPLICIT;
+        mode = null;
+        savepoints.clear();
+        boolean committed = false;
+        try {
+            leaveSession(commit);
+            committed = commit;
+        } finally {
+            client.settings().endTransaction(committed);
+        }
+    }
+
+    private void leaveSession(boolean commit) {
+        closePortals.run();
+        if (sessionBegun) {
+            sessionBegun = false;
+            if (commit) {
+                session.commit();
+            } else {
+                session.rollback();
+            }
+        }
+    }
+
+    void savepoint(String name) {
+        requireBlock("SAVEPOINT");
+        if (!session.neverWrites()) {
+            throw PgException.unsupported("SAVEPOINT");
+        }
+        if (savepoints.size() == MAX_SAVEPOINTS) {
+            throw new PgException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a transaction may have " + MAX_SAVEPOINTS + " savepoints");
+        }
+        savepoints.add(new Savepoint(name, client.settings().state()));
+    }
+
+    void release(String name) {
+        requireBlock("RELEASE SAVEPOINT");
+        savepoints.subList(indexOf(name), savepoints.size()).clear();
+    }
+
+    void rollbackTo(String name) {
+        requireBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
+        client.settings().restore(savepoints.getLast().settings());
+        status = Status.BLOCK;
+    }
+
+    private int indexOf(String name) {
+        for (int i = savepoints.size() - 1; i >= 0; i--) {
+            if (savepoints.get(i).name().equals(name)) {
+                return i;
+            }
+        }
+        throw new PgException(SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    }
+
+    private void requireBlock(String command) {
+        if (!inBlock()) {
+            throw new PgException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+        }
+    }
+}
