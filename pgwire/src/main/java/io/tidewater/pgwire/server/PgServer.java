@@ -43,7 +43,7 @@ public final class PgServer implements AutoCloseable {
         this.backend = backend;
         this.listener = listener;
         this.sessionSlots = new Semaphore(options.maxConnections());
-        long quarterOfHeapMb = Runtime.getRuntime().maxMemory() / 4 >> 20;
+        long quarterOfHeapMb = Runtime.getRuntime().maxMemory() / (4 << 20);
         this.messageBudgetMb = new Semaphore(Math.clamp(quarterOfHeapMb, MessageReader.MAX_MESSAGE_MB, 1 << 20));
     }
 
