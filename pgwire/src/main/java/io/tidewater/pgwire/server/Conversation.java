@@ -82,7 +82,7 @@ final class Conversation {
             case 'P' -> parse();
             case 'B' -> bind();
             case 'D' -> describe();
-            case 'E' -> complete(portals.run(names.portal(in.readString()), in.readInt()));
+            case 'E' -> complete(portals.run(names.portal(in.readString()), in.readInt(), false));
             case 'C' -> close();
             case 'H' -> out.flush();
             case 'S' -> transaction.commitIfImplicit();
@@ -105,10 +105,8 @@ final class Conversation {
             Prepared prepared = prepare(statements.get(i), List.of());
             Portal portal = names.portalToBind("");
             portal.bind(prepared);
-            if (!prepared.fields().isEmpty()) {
-                out.rowDescription(prepared.fields(), portal.binaryColumns());
-            }
-            Result.Done done = portals.run(portal, 0);
+
+            Result.Done done = portals.run(portal, 0, true);
             if (i == statements.size() - 1) {
                 transaction.commitIfImplicit(); // First, so that a failed commit is not preceded by a success.
             }
@@ -151,7 +149,7 @@ final class Conversation {
             List<PgType> types = new ArrayList<>(statement.parameterTypes());
             // A client may declare parameters that the statement does not use.
             types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
-            return new Prepared.OfSession(statement, types, statement.fields());
+            return new Prepared.OfSession(statement, types);
         } catch (PgException e) {
             throw e.position() > 0 ? e.at(e.position() - 1 + span.offset()) : e;
         } finally {
@@ -172,8 +170,7 @@ final class Conversation {
             out.rowDescription(
                     statement.fields(), new boolean[statement.fields().size()]);
         } else {
-            Portal portal = names.portal(in.readString());
-            out.rowDescription(portal.prepared().fields(), portal.binaryColumns());
+            portals.describe(names.portal(in.readString()));
         }
     }
 

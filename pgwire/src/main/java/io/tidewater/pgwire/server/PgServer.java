@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves PostgreSQL's protocol, version 3.0, with a virtual thread and blocking I/O for each connection. */
+/** Serves PostgreSQL's protocol, version 3.0, with a thread and blocking I/O for each connection. */
 public final class PgServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
     private static final int MAX_UNAUTHENTICATED = 1000;
@@ -33,8 +33,7 @@ public final class PgServer implements AutoCloseable {
 
     private final ServerSocket listener;
     private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
-    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
-            Thread.ofVirtual().name("sql-", 1).factory());
+    private final ExecutorService threads;
     private final Thread acceptor =
             Thread.ofPlatform().daemon().name("sql-accept").unstarted(this::accept);
 
@@ -42,6 +41,7 @@ public final class PgServer implements AutoCloseable {
         this.options = options;
         this.backend = backend;
         this.listener = listener;
+        this.threads = Executors.newThreadPerTaskExecutor(options.threads());
         this.sessionSlots = new Semaphore(options.maxConnections());
         long quarterOfHeapMb = Runtime.getRuntime().maxMemory() / (4 << 20);
         this.messageBudgetMb = new Semaphore(Math.clamp(quarterOfHeapMb, MessageReader.MAX_MESSAGE_MB, 1 << 20));

@@ -2,6 +2,7 @@ package io.tidewater.pgwire.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.SqlState;
@@ -9,6 +10,7 @@ import io.tidewater.pgwire.codec.Buffer;
 import io.tidewater.pgwire.codec.EncodedValues;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +27,9 @@ final class Portal {
 
     private final Buffer bindMessage = new Buffer(0);
     private @Nullable Prepared prepared;
-    private boolean[] binaryColumns = NO_FORMATS;
-    private boolean started;
+    private boolean[] formats = NO_FORMATS;
+    private @Nullable Result result;
+    private List<Field> fields = List.of();
     private Result.@Nullable Rows rows;
 
     /** Binds a statement of the simple protocol, which has no parameters and answers in text. */
@@ -35,9 +38,7 @@ final class Portal {
         if (!statement.parameterTypes().isEmpty()) {
             throw new PgException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
         }
-        binaryColumns = statement.fields().isEmpty()
-                ? NO_FORMATS
-                : new boolean[statement.fields().size()];
+        formats = NO_FORMATS;
         prepared = statement;
     }
 
@@ -51,7 +52,7 @@ final class Portal {
             shift = in.offset();
         }
         int formatCount = in.readUnsignedShort();
-        int formats = in.skip(2 * formatCount);
+        int codes = in.skip(2 * formatCount);
         List<PgType> types = statement.parameterTypes();
         int count = in.readUnsignedShort();
         if (count != types.size()) {
@@ -64,34 +65,38 @@ final class Portal {
         for (int i = 0; i < count; i++) {
             int length = in.readInt();
             int offset = in.skip(length == -1 ? 0 : length) - shift;
-            parameters.set(i, types.get(i), isBinary(bytes, formats, formatCount, i, count), offset, length);
+            parameters.set(i, types.get(i), isBinary(bytes, codes, formatCount, i, count), offset, length);
         }
-        readResultFormats(in, statement.fields().size());
+        readResultFormats(in);
         prepared = statement;
     }
 
-    private void readResultFormats(MessageReader in, int columns) {
-        int formatCount = in.readUnsignedShort();
-        int formats = in.skip(2 * formatCount);
+    private void readResultFormats(MessageReader in) {
+        int count = in.readUnsignedShort();
+        int codes = in.skip(2 * count);
         in.expectEnd();
-        binaryColumns = columns == 0 ? NO_FORMATS : new boolean[columns];
-        for (int i = 0; i < columns; i++) {
-            binaryColumns[i] = isBinary(in.array(), formats, formatCount, i, columns);
+        formats = count == 0 ? NO_FORMATS : new boolean[count];
+        for (int i = 0; i < count; i++) {
+            formats[i] = isBinary(in.array(), codes, count, i, count);
         }
     }
 
     /** No format codes mean text, and a single one applies to all values. */
-    private static boolean isBinary(byte[] bytes, int formats, int formatCount, int index, int valueCount) {
+    private static boolean isBinary(byte[] bytes, int codes, int formatCount, int index, int valueCount) {
+        checkFormatCount(formatCount, valueCount);
+        int code = formatCount == 0 ? 0 : Buffer.shortAt(bytes, codes + (formatCount == 1 ? 0 : 2 * index));
+        if (code != 0 && code != 1) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+        }
+        return code == 1;
+    }
+
+    private static void checkFormatCount(int formatCount, int valueCount) {
         if (formatCount > 1 && formatCount != valueCount) {
             throw new PgException(
                     SqlState.PROTOCOL_VIOLATION,
                     "bind message has %d formats for %d values".formatted(formatCount, valueCount));
         }
-        int code = formatCount == 0 ? 0 : Buffer.shortAt(bytes, formats + (formatCount == 1 ? 0 : 2 * index));
-        if (code != 0 && code != 1) {
-            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
-        }
-        return code == 1;
     }
 
     boolean isBound() {
@@ -102,26 +107,43 @@ final class Portal {
         return requireNonNull(prepared);
     }
 
+    /** Known once the portal has started. */
+    List<Field> fields() {
+        return fields;
+    }
+
     boolean[] binaryColumns() {
-        return binaryColumns;
+        checkFormatCount(formats.length, fields.size());
+        boolean[] binary = Arrays.copyOf(formats, fields.size());
+        if (formats.length == 1) {
+            Arrays.fill(binary, formats[0]);
+        }
+        return binary;
     }
 
-    /** Returns whether this is the first time that the portal runs. */
-    boolean start() {
-        boolean first = !started;
-        started = true;
-        return first;
+    /** What remains to be delivered, or null before the portal has started. */
+    @Nullable
+    Result result() {
+        return result;
     }
 
-    Result.@Nullable Rows rows() {
-        return rows;
+    void start(Result outcome) {
+        result = outcome;
+        fields = prepared().fields();
+        rows = switch (outcome) {
+            case Result.Rows selected -> selected;
+            case Result.CopyOut copy -> copy.rows();
+            case Result.Done _, Result.CopyIn _ -> null;
+        };
     }
 
-    void hold(Result.Rows open) {
-        rows = open;
+    /** Running the portal again yields no more rows. */
+    void finish(Result.Done done) {
+        closeRows();
+        result = done.rows() > 0 ? new Result.Done(done.command(), 0) : done;
     }
 
-    void closeRows() {
+    private void closeRows() {
         Result.Rows open = rows;
         rows = null;
         if (open != null) {
@@ -136,7 +158,8 @@ final class Portal {
     void close() {
         closeRows();
         prepared = null;
-        started = false;
+        result = null;
+        fields = List.of();
         bindMessage.clear();
         parameters.reset(bindMessage.array(), 0, ZoneOffset.UTC);
     }

@@ -7,7 +7,6 @@ import io.tidewater.pgwire.copy.CopyOptions;
 import io.tidewater.pgwire.copy.CopyReader;
 import io.tidewater.pgwire.copy.CopyWriter;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a portal and moves its rows, in either direction. */
@@ -34,82 +33,85 @@ final class PortalRunner {
         this.out = out;
     }
 
+    /** Sends the portal's columns. A query starts here, since its columns are those of the position that it reads. */
+    void describe(Portal portal) {
+        if (portal.result() == null && !portal.prepared().fields().isEmpty()) {
+            transaction.checkNotFailed();
+            client.startStatement(session);
+            try {
+                start(portal);
+            } finally {
+                client.endStatement();
+            }
+        }
+        out.rowDescription(portal.prepared().describe(), portal.binaryColumns());
+    }
+
     /**
      * Returns the completion tag, which is yet to be sent, or null if the client has been told that there is none.
      *
      * @param maxRows zero for all
+     * @param describe whether to send the columns before any rows, as the simple protocol does
      */
-    Result.@Nullable Done run(Portal portal, int maxRows) throws IOException {
+    Result.@Nullable Done run(Portal portal, int maxRows, boolean describe) throws IOException {
         Prepared prepared = portal.prepared();
         if (!prepared.runsInFailedTransaction()) {
             transaction.checkNotFailed();
         }
-        switch (prepared) {
-            case Prepared.Empty _ -> {
-                out.send(MessageWriter.EMPTY_QUERY);
-                return null;
+        if (prepared instanceof Prepared.Empty) {
+            out.send(MessageWriter.EMPTY_QUERY);
+            return null;
+        }
+        if (prepared instanceof Prepared.OfSession) {
+            client.startStatement(session); // Commands cannot be cancelled: a commit must report its true outcome.
+        }
+        try {
+            Result result = portal.result() != null ? portal.result() : start(portal);
+            if (describe && result instanceof Result.Rows) {
+                out.rowDescription(portal.fields(), portal.binaryColumns());
             }
-            // Commands cannot be cancelled: a commit must report its true outcome.
-            case Prepared.Command it -> {
-                return deliver(portal, portal.start() ? commands.run(it.command()) : resumed(portal), maxRows);
+            Result.Done done = switch (result) {
+                case Result.Done finished -> finished;
+                case Result.Rows rows -> select(portal, rows, maxRows > 0 ? maxRows : Long.MAX_VALUE);
+                case Result.CopyOut copy -> copyOut(copy);
+                case Result.CopyIn copy -> copyIn(copy);
+            };
+            if (done != null && portal.isBound()) {
+                portal.finish(done);
             }
-            case Prepared.OfSession it -> {
-                client.startStatement(session);
-                try {
-                    return deliver(portal, portal.start() ? execute(it.statement(), portal) : resumed(portal), maxRows);
-                } finally {
-                    client.endStatement();
-                }
-            }
+            return done;
+        } finally {
+            client.endStatement();
         }
     }
 
-    private Result execute(Statement statement, Portal portal) {
+    private Result start(Portal portal) {
+        if (portal.prepared() instanceof Prepared.Command prepared) {
+            Result result = commands.run(prepared.command());
+            if (portal.isBound()) { // The end of a transaction closes even its own portal.
+                portal.start(result);
+            }
+            return result;
+        }
+        Statement statement = ((Prepared.OfSession) portal.prepared()).statement();
         transaction.enterSession();
         Result result = statement.execute(portal.parameters);
-        if (result instanceof Result.Rows rows) {
-            portal.hold(rows);
-            if (!statement.fields().equals(portal.prepared().fields())) {
-                throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, Portal.RESULT_TYPE_CHANGED);
-            }
+        portal.start(result);
+        if (result instanceof Result.Rows && !statement.fields().equals(portal.fields())) {
+            throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, Portal.RESULT_TYPE_CHANGED);
         }
         return result;
     }
 
-    private static Result resumed(Portal portal) {
-        if (portal.rows() != null) {
-            return portal.rows();
-        }
-        if (portal.prepared().fields().isEmpty()) {
-            throw new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
-        }
-        return Result.Rows.ofText(List.of());
-    }
-
-    private Result.@Nullable Done deliver(Portal portal, Result result, int maxRows) throws IOException {
-        return switch (result) {
-            case Result.Done done -> done;
-            case Result.Rows rows -> select(portal, rows, maxRows > 0 ? maxRows : Long.MAX_VALUE);
-            case Result.CopyOut copy -> copyOut(portal, copy);
-            case Result.CopyIn copy -> copyIn(copy);
-        };
-    }
-
     private Result.@Nullable Done select(Portal portal, Result.Rows rows, long limit) throws IOException {
-        portal.hold(rows);
         var row = new DataRowWriter(
-                portal.prepared().fields(),
-                portal.binaryColumns(),
-                client.settings().zone(),
-                out.buffer);
+                portal.fields(), portal.binaryColumns(), client.settings().zone(), out.buffer);
         long sent = sendRows('D', rows, row, limit);
         if (sent == limit) {
             out.send(MessageWriter.PORTAL_SUSPENDED);
             return null;
         }
-        Result.Done done = rows.done(sent);
-        portal.closeRows();
-        return done;
+        return rows.done(sent);
     }
 
     private long sendRows(char messageType, Result.Rows rows, RowEncoder row, long limit) throws IOException {
@@ -128,8 +130,7 @@ final class PortalRunner {
         return limit;
     }
 
-    private Result.Done copyOut(Portal portal, Result.CopyOut copy) throws IOException {
-        portal.hold(copy.rows());
+    private Result.Done copyOut(Result.CopyOut copy) throws IOException {
         var row =
                 new CopyWriter(copy.fields(), copy.options(), client.settings().zone(), out.buffer);
         out.copyResponse('H', copy.fields().size());
@@ -139,7 +140,7 @@ final class PortalRunner {
             out.end();
         }
         long sent = sendRows('d', copy.rows(), row, Long.MAX_VALUE);
-        portal.closeRows();
+
         out.send(MessageWriter.COPY_DONE);
         return new Result.Done("COPY", sent);
     }

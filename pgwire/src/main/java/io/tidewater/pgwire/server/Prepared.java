@@ -4,15 +4,49 @@ import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.session.SessionCommand;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A parsed statement: the session's, a {@link SessionCommand}, or the empty one. */
 sealed interface Prepared {
     List<PgType> parameterTypes();
 
-    /** The columns as they were when the statement was parsed, which is what the client may rely on. */
     List<Field> fields();
 
-    record OfSession(Statement statement, List<PgType> parameterTypes, List<Field> fields) implements Prepared {}
+    /** The columns, which stay fixed from now on because the client may rely on them. */
+    default List<Field> describe() {
+        return fields();
+    }
+
+    final class OfSession implements Prepared {
+        private final Statement statement;
+        private final List<PgType> parameterTypes;
+        private @Nullable List<Field> described;
+
+        OfSession(Statement statement, List<PgType> parameterTypes) {
+            this.statement = statement;
+            this.parameterTypes = parameterTypes;
+        }
+
+        Statement statement() {
+            return statement;
+        }
+
+        @Override
+        public List<PgType> parameterTypes() {
+            return parameterTypes;
+        }
+
+        @Override
+        public List<Field> fields() {
+            return described != null ? described : statement.fields();
+        }
+
+        @Override
+        public List<Field> describe() {
+            described = fields();
+            return described;
+        }
+    }
 
     record Command(SessionCommand command, List<PgType> parameterTypes, List<Field> fields) implements Prepared {}
 

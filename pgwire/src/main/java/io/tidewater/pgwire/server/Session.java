@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's state in a {@link Backend}. All calls but {@link #cancel} come from the connection's virtual
+ * One connection's state in a {@link Backend}. All calls but {@link #cancel} come from the connection's
  * thread, and may block. Any of them may throw {@link PgException}.
  *
  * <p>Every {@link Statement#execute} lies between one {@link #begin} and one {@link #commit} or {@link #rollback},

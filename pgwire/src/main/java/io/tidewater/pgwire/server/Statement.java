@@ -10,7 +10,10 @@ public interface Statement {
     /** One type for each parameter: the declared type where there was one, otherwise the inferred type. */
     List<PgType> parameterTypes();
 
-    /** The columns of its {@link Result.Rows}; empty for a statement that returns none, and for COPY. */
+    /**
+     * The columns of its {@link Result.Rows}; empty for a statement that returns none, and for COPY. They may change
+     * in {@link #execute}, which fails the statement if the client relies on the earlier ones.
+     */
     List<Field> fields();
 
     /** Runs the statement. The parameters stay valid until it has completed, or its rows have been closed. */
