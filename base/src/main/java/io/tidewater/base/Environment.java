@@ -19,6 +19,11 @@ public interface Environment {
     @SuppressWarnings("ClassInitializationDeadlock") // Nothing else initialises the subclass.
     Environment SYSTEM = new SystemEnvironment();
 
+    /** Like {@link #SYSTEM}, on threads that the caller can account for and stop. */
+    static Environment onThreads(Executor io, Executor cpu) {
+        return new SystemEnvironment(io, cpu);
+    }
+
     /** The wall clock. It may jump, so it never decides anything that affects an answer. */
     Instant now();
 

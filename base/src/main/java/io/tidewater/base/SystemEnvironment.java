@@ -20,10 +20,21 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 final class SystemEnvironment implements Environment {
-    private final Executor io = Executors.newVirtualThreadPerTaskExecutor();
-    private final Executor cpu = Executors.newFixedThreadPool(
-            Runtime.getRuntime().availableProcessors(),
-            Thread.ofPlatform().name("compute-", 0).daemon().factory());
+    private final Executor io;
+    private final Executor cpu;
+
+    SystemEnvironment() {
+        this(
+                Executors.newVirtualThreadPerTaskExecutor(),
+                Executors.newFixedThreadPool(
+                        Runtime.getRuntime().availableProcessors(),
+                        Thread.ofPlatform().name("compute-", 0).daemon().factory()));
+    }
+
+    SystemEnvironment(Executor io, Executor cpu) {
+        this.io = io;
+        this.cpu = cpu;
+    }
 
     @Override
     public Instant now() {

@@ -23,7 +23,10 @@ public interface ChangeSink {
 
     void dropTable(long transaction, int tableId);
 
-    /** The cursor is computed only when a batch ends at this commit, and before any further call to the sink. */
+    /** From the commit that sets this to the one that clears it, the table is incomplete and reads of it fail. */
+    void setCopying(long transaction, int tableId, boolean copying);
+
+    /** Positions must rise. A commit without changes only moves the position. The cursor is asked for during the call. */
     void commit(long transaction, long position, long commitTimeMicros, Supplier<SourceCursor> cursor);
 
     void abort(long transaction);

@@ -9,6 +9,7 @@ public interface ChangeSource {
     /**
      * Starts reading just after what the metalog holds, or at the beginning if it holds no commit. Throws
      * {@link io.tidewater.base.UserError} if that is not part of this source's history, or the log after it is gone.
+     * After a failure capture calls this again, with a new sink that knows nothing of open transactions.
      */
     void resume(Optional<SourceCursor> published);
 

@@ -1,0 +1,160 @@
+package io.tidewater.capture;
+
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers a source's changes into batches of whole commits. A transaction waits in memory until it ends, unless it
+ * grows large: then it is uploaded in chunks while smaller commits pass it, and its commit is a batch of its own.
+ */
+final class Batcher implements ChangeSink {
+    /** All open transactions together hold at most this many batches' worth in memory. */
+    private static final int OPEN_BATCHES = 2;
+
+    private final long batchBytes;
+    private final Uploader uploader;
+    private final Publisher publisher;
+    private final Map<Long, OpenTransaction> open = new LinkedHashMap<>();
+    private long openWeight;
+    private long latestId;
+    private @Nullable OpenTransaction latest;
+
+    private ChangeBuffer buffer = new ChangeBuffer();
+    private final List<SchemaChange> schemaChanges = new ArrayList<>();
+    private @Nullable Ending ending;
+    private long position;
+
+    /** The newest commit of the batch that is being gathered. */
+    private record Ending(Commit commit, SourceCursor cursor) {}
+
+    Batcher(long position, long batchBytes, Uploader uploader, Publisher publisher) {
+        this.position = position;
+        this.batchBytes = batchBytes;
+        this.uploader = uploader;
+        this.publisher = publisher;
+    }
+
+    @Override
+    public void row(long transaction, TableSchema table, Operation operation, byte[] row, int offset, int length) {
+        OpenTransaction changes = changesOf(transaction);
+        long before = changes.weight();
+        changes.row(table, operation, row, offset, length);
+        grew(changes, before);
+    }
+
+    @Override
+    public void truncate(long transaction, TableSchema table) {
+        OpenTransaction changes = changesOf(transaction);
+        long before = changes.weight();
+        changes.truncate(table.id());
+        grew(changes, before);
+    }
+
+    @Override
+    public void defineTable(long transaction, TableSchema table) {
+        changesOf(transaction).changeSchema(at -> new SchemaChange.Define(at, table));
+    }
+
+    @Override
+    public void dropTable(long transaction, int tableId) {
+        changesOf(transaction).changeSchema(at -> new SchemaChange.Drop(at, tableId));
+    }
+
+    @Override
+    public void setCopying(long transaction, int tableId, boolean copying) {
+        changesOf(transaction).changeSchema(at -> new SchemaChange.Copying(at, tableId, copying));
+    }
+
+    @Override
+    public void commit(long transaction, long newPosition, long commitTimeMicros, Supplier<SourceCursor> cursor) {
+        if (newPosition <= position) {
+            throw new IllegalStateException("The source sent position %d after %d.".formatted(newPosition, position));
+        }
+        position = newPosition;
+        Commit commit = new Commit(newPosition, commitTimeMicros);
+        OpenTransaction changes = close(transaction);
+        if (changes.hasChunks()) {
+            cut();
+            changes.spill(uploader);
+            publisher.submit(new Batch(
+                    commit, cursor.get(), changes.schemaChanges(newPosition), changes.committedChunks(commit)));
+            return;
+        }
+        changes.copyTo(buffer, commit);
+        schemaChanges.addAll(changes.schemaChanges(newPosition));
+        ending = new Ending(commit, cursor.get());
+        if (buffer.weight() >= batchBytes) {
+            cut();
+        }
+    }
+
+    @Override
+    public void abort(long transaction) {
+        OpenTransaction changes = close(transaction);
+        if (changes.hasChunks()) {
+            // If an upload fails, this epoch ends, and cleanup takes all that it left unpublished.
+            var _ = changes.storedChunks()
+                    .thenAccept(tables -> publisher.voidObjects(tables.stream()
+                            .flatMap(table -> table.segments().stream())
+                            .map(segment -> segment.file().object())
+                            .distinct()
+                            .toList()));
+        }
+    }
+
+    boolean hasCommits() {
+        return ending != null;
+    }
+
+    /** Sends the commits gathered so far, if there are any, on their way. */
+    void cut() {
+        if (ending != null) {
+            publisher.submit(
+                    new Batch(ending.commit(), ending.cursor(), List.copyOf(schemaChanges), uploader.upload(buffer)));
+            buffer = new ChangeBuffer();
+            schemaChanges.clear();
+            ending = null;
+        }
+    }
+
+    private void grew(OpenTransaction changes, long weightBefore) {
+        openWeight += changes.weight() - weightBefore;
+        if (changes.weight() >= batchBytes) {
+            spill(changes);
+        } else if (openWeight >= OPEN_BATCHES * batchBytes) {
+            spill(Collections.max(open.values(), Comparator.comparingLong(OpenTransaction::weight)));
+        }
+    }
+
+    private void spill(OpenTransaction changes) {
+        openWeight -= changes.weight();
+        changes.spill(uploader);
+    }
+
+    private OpenTransaction changesOf(long transaction) {
+        if (latest == null || latestId != transaction) {
+            latest = open.computeIfAbsent(transaction, _ -> new OpenTransaction());
+            latestId = transaction;
+        }
+        return latest;
+    }
+
+    private OpenTransaction close(long transaction) {
+        OpenTransaction changes = changesOf(transaction);
+        open.remove(transaction);
+        latest = null;
+        openWeight -= changes.weight();
+        return changes;
+    }
+}

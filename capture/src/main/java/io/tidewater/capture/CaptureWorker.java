@@ -1,0 +1,108 @@
+package io.tidewater.capture;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Settings;
+import io.tidewater.objects.ObjectStore;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Runs {@link Capture} for as long as its node leads the source. It shares the source's process, so it works on
+ * platform threads of its own, whose CPU time can be told apart.
+ */
+public final class CaptureWorker implements Node {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int MAX_ENCODERS = 8;
+    private static final Duration STEP_PATIENCE = Duration.ofMillis(100);
+    private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
+
+    private final ExecutorService waiters = Executors.newCachedThreadPool(named("capture-io-"));
+    private final ExecutorService encoders = Executors.newFixedThreadPool(
+            Math.min(MAX_ENCODERS, Runtime.getRuntime().availableProcessors()), named("capture-encode-"));
+    private final LongAdder cpuNanos = new LongAdder();
+    private final Capture capture;
+    private final Thread reader;
+    private volatile boolean closed;
+
+    private CaptureWorker(ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options) {
+        Environment environment = Environment.onThreads(
+                task -> waiters.execute(() -> meter(task)), task -> encoders.execute(() -> meter(task)));
+        capture = new Capture(environment, store, mirror, source, options, () -> 0);
+        reader = named("capture-read-").newThread(this::run);
+    }
+
+    public static CaptureWorker start(NodeContext context, ObjectStore store, ChangeSource source) {
+        CaptureOptions options = CaptureOptions.of(
+                context.get(Settings.CAPTURE_INTERVAL), Runtime.getRuntime().maxMemory());
+        return start(store, context.config().id(), source, options);
+    }
+
+    static CaptureWorker start(ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options) {
+        CaptureWorker worker = new CaptureWorker(store, mirror, source, options);
+        worker.reader.start();
+        return worker;
+    }
+
+    @Override
+    public NodeReport report() {
+        NodeReport report = capture.report();
+        Map<String, Number> gauges = new TreeMap<>(report.gauges());
+        gauges.put(Gauges.CAPTURE_CPU_SECONDS, cpuNanos.sum() / 1e9);
+        if (!reader.isAlive() && !closed) {
+            return new NodeReport(
+                    false, false, List.of("Capture has died. See this node's log, and restart it."), gauges);
+        }
+        return new NodeReport(report.serving(), report.leader(), report.problems(), gauges);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        // An interrupt can close a file that the source is reading, so it is kept for a reader that is stuck.
+        Uninterruptibles.joinUninterruptibly(reader, STEP_PATIENCE);
+        reader.interrupt();
+        Uninterruptibles.joinUninterruptibly(reader, CLOSE_PATIENCE);
+        encoders.shutdownNow();
+        waiters.shutdownNow();
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                meter(capture::step);
+            }
+        } catch (CancellationException _) {
+            // Closed while waiting.
+        } finally {
+            capture.stop();
+        }
+    }
+
+    private void meter(Runnable task) {
+        long before = THREADS.getCurrentThreadCpuTime();
+        try {
+            task.run();
+        } finally {
+            cpuNanos.add(THREADS.getCurrentThreadCpuTime() - before);
+        }
+    }
+
+    private static ThreadFactory named(String prefix) {
+        return Thread.ofPlatform().name(prefix, 0).daemon().factory();
+    }
+}

@@ -1,0 +1,142 @@
+package io.tidewater.capture;
+
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Step;
+import io.tidewater.table.metalog.TableSteps;
+import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction has done so far: chunks that went to the store, and the changes since, still in memory. */
+final class OpenTransaction {
+    /** Stands in a chunk's truncations until {@link #committedChunks} replaces it. */
+    private static final Commit NOT_YET_KNOWN = new Commit(0, 0);
+    /** What an event weighs apart from its rows, so that a flood of small ones is bounded too. */
+    private static final int EVENT_WEIGHT = 64;
+
+    private sealed interface Event {}
+
+    /** Consecutive records of one table. */
+    private static final class Rows implements Event {
+        final TableSchema table;
+        final int start;
+        int end;
+        int count;
+
+        Rows(TableSchema table, int start) {
+            this.table = table;
+            this.start = start;
+        }
+    }
+
+    private record Truncate(int tableId, long sequence) implements Event {}
+
+    private final List<Event> events = new ArrayList<>();
+    private final List<LongFunction<SchemaChange>> schemaChanges = new ArrayList<>();
+    private final List<CompletableFuture<List<TableSteps>>> chunks = new ArrayList<>();
+    private ByteOutput records = new ByteOutput(2048);
+    private long nextSequence;
+    private long weight;
+
+    void row(TableSchema table, Operation operation, byte[] row, int offset, int length) {
+        Rows rows;
+        if (!events.isEmpty()
+                && events.getLast() instanceof Rows last
+                && last.table.id() == table.id()
+                && last.table.version() == table.version()) {
+            rows = last;
+        } else {
+            rows = new Rows(table, records.size());
+            add(rows);
+        }
+        RowRecords.write(records, operation, nextSequence++, row, offset, length);
+        rows.end = records.size();
+        rows.count++;
+        weight += RowRecords.weight(table, length);
+    }
+
+    void truncate(int tableId) {
+        add(new Truncate(tableId, nextSequence++));
+    }
+
+    private void add(Event event) {
+        events.add(event);
+        weight += EVENT_WEIGHT;
+    }
+
+    /** Takes the change as a function of the position, which only the commit will tell. */
+    void changeSchema(LongFunction<SchemaChange> change) {
+        schemaChanges.add(change);
+    }
+
+    List<SchemaChange> schemaChanges(long position) {
+        return schemaChanges.stream().map(change -> change.apply(position)).toList();
+    }
+
+    /** Of the changes in memory. */
+    long weight() {
+        return weight;
+    }
+
+    /** Copies the changes in memory into a batch, or without a commit into a chunk. */
+    void copyTo(ChangeBuffer buffer, @Nullable Commit commit) {
+        for (Event event : events) {
+            switch (event) {
+                case Rows rows ->
+                    buffer.runFor(rows.table)
+                            .add(records.array(), rows.start, rows.end - rows.start, rows.count, commit);
+                case Truncate(int tableId, long sequence) ->
+                    buffer.truncate(tableId, new Truncation(commit == null ? NOT_YET_KNOWN : commit, sequence));
+            }
+        }
+        buffer.addWeight(weight);
+    }
+
+    /** Sends the changes in memory to the store as the next chunk. */
+    void spill(Uploader uploader) {
+        ChangeBuffer chunk = new ChangeBuffer();
+        copyTo(chunk, null);
+        events.clear();
+        records = new ByteOutput();
+        weight = 0;
+        chunks.add(uploader.upload(chunk));
+    }
+
+    boolean hasChunks() {
+        return !chunks.isEmpty();
+    }
+
+    /** The steps of all chunks in order, once they are stored. */
+    CompletableFuture<List<TableSteps>> storedChunks() {
+        return Uploader.allOf(chunks)
+                .thenApply(stored -> stored.stream().flatMap(List::stream).toList());
+    }
+
+    CompletableFuture<List<TableSteps>> committedChunks(Commit commit) {
+        return storedChunks()
+                .thenApply(tables -> tables.stream()
+                        .map(table -> new TableSteps(
+                                table.tableId(),
+                                table.steps().stream()
+                                        .map(step -> stamp(step, commit))
+                                        .toList()))
+                        .toList());
+    }
+
+    private static Step stamp(Step step, Commit commit) {
+        return switch (step) {
+            case Segment segment ->
+                new Segment(segment.kind(), segment.file(), segment.deadRows(), Optional.of(commit));
+            case Truncation truncation -> new Truncation(commit, truncation.sequence());
+        };
+    }
+}

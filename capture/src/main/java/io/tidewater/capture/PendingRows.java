@@ -1,0 +1,52 @@
+package io.tidewater.capture;
+
+import io.tidewater.base.Environment;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the source told how far apply is behind, so that it can hold to {@code source.max_pending_rows}. */
+final class PendingRows {
+    private static final Logger LOG = LoggerFactory.getLogger(PendingRows.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    private final Environment environment;
+    private final ChangeSource source;
+    private final LongSupplier appliedRows;
+    private CompletableFuture<?> poll = CompletableFuture.completedFuture(null);
+    private long nextPollNanos;
+    private long reported = -1;
+    private volatile long applied;
+
+    /** Until the first answer comes, only rows captured from now on count as pending. */
+    PendingRows(Environment environment, ChangeSource source, LongSupplier appliedRows, long capturedRows) {
+        this.environment = environment;
+        this.source = source;
+        this.appliedRows = appliedRows;
+        this.applied = capturedRows;
+        this.nextPollNanos = environment.nanoTime();
+    }
+
+    void update(long capturedRows) {
+        if (poll.isDone() && environment.nanoTime() - nextPollNanos >= 0) {
+            nextPollNanos = environment.nanoTime() + POLL_INTERVAL.toNanos();
+            poll = CompletableFuture.runAsync(this::poll, environment.io());
+        }
+        long pending = Math.max(0, capturedRows - applied);
+        if (pending != reported) {
+            reported = pending;
+            source.pendingRows(pending);
+        }
+    }
+
+    private void poll() {
+        try {
+            applied = appliedRows.getAsLong();
+        } catch (RuntimeException e) {
+            // The last answer stands, which errs on the side of throttling.
+            LOG.debug("Cannot read how far apply has come", e);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.tidewater.capture;
+
+import io.tidewater.base.Environment;
+import io.tidewater.log.ChainWriter;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.MetalogEntry;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Capture under one epoch: it reads, cuts batches on time, and stops reading while the later stages are full. */
+final class Pipeline {
+    /** The longest that a step waits, and so the most by which a cut can be late. */
+    private static final Duration TICK = Duration.ofMillis(10);
+
+    private final Environment environment;
+    private final ChangeSource source;
+    private final CaptureOptions options;
+    private final Uploader uploader;
+    private final Publisher publisher;
+    private final Batcher batcher;
+    private final ChainWriter writer;
+    private final long fenceSlot;
+
+    Pipeline(
+            Environment environment,
+            ObjectStore store,
+            ChangeSource source,
+            CaptureOptions options,
+            ChainWriter writer,
+            MetalogEntry fence) {
+        this.environment = environment;
+        this.source = source;
+        this.options = options;
+        this.writer = writer;
+        this.fenceSlot = writer.last().slot();
+        this.uploader = new Uploader(environment, store, writer.epoch());
+        this.publisher = new Publisher(environment, source, writer, fence, options);
+        this.batcher = new Batcher(fence.through(), options.batchBytes(), uploader, publisher);
+    }
+
+    /** After an exception the pipeline is finished. */
+    void step() {
+        boolean idle = publisher.isIdle();
+        Optional<CompletableFuture<?>> blocker = uploader.blocker(options.inFlightBytes());
+        OptionalLong caughtUpMicros = OptionalLong.empty();
+        if (blocker.isPresent()) {
+            environment.await(blocker.get(), TICK);
+        } else if (publisher.isFull()) {
+            environment.sleep(TICK);
+            return;
+        } else {
+            long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, environment.now());
+            caughtUpMicros = source.read(batcher, TICK) ? OptionalLong.of(startMicros) : OptionalLong.empty();
+        }
+        Duration quiet = publisher.sinceLastSubmit();
+        if (quiet.compareTo(options.interval()) < 0) {
+            return;
+        }
+        if (batcher.hasCommits()) {
+            batcher.cut();
+        } else if (idle
+                && (publisher.hasMoreToServe()
+                        || (caughtUpMicros.isPresent() && quiet.compareTo(options.heartbeatInterval()) >= 0))) {
+            publisher.submitHeartbeat(caughtUpMicros);
+        }
+    }
+
+    MetalogEntry published() {
+        return publisher.published();
+    }
+
+    /** Whether anything has followed its fence. */
+    boolean hasPublished() {
+        return writer.last().slot() > fenceSlot;
+    }
+
+    List<String> problems() {
+        return Stream.of(uploader.trouble(), publisher.trouble())
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    void stop() {
+        uploader.stop();
+        publisher.stop();
+    }
+}

@@ -1,0 +1,146 @@
+package io.tidewater.capture;
+
+import io.tidewater.base.Environment;
+import io.tidewater.objects.CreateResult;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Step;
+import io.tidewater.table.metalog.TableSteps;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.EncodedFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/** Encodes a buffer's tables side by side, and stores all their segments as one object named with this epoch. */
+final class Uploader {
+    /** Hedging after this long, plus the time per megabyte, sends about one upload in a hundred twice. */
+    private static final Duration PATIENCE = Duration.ofMillis(170);
+
+    private static final Duration PATIENCE_PER_MEGABYTE = Duration.ofMillis(30);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(800);
+
+    private record InFlight(CompletableFuture<?> done, long weight) {}
+
+    private final Environment environment;
+    private final ObjectStore store;
+    private final long epoch;
+    private final List<InFlight> inFlight = new ArrayList<>();
+    private long nextObject;
+    private volatile Optional<String> trouble = Optional.empty();
+    private volatile boolean stopped;
+
+    Uploader(Environment environment, ObjectStore store, long epoch) {
+        this.environment = environment;
+        this.store = store;
+        this.epoch = epoch;
+    }
+
+    /** Takes over the buffer. It waits out an unreachable store, until {@link #stop}. */
+    CompletableFuture<List<TableSteps>> upload(ChangeBuffer buffer) {
+        String object = Metalog.objectKey(epoch, nextObject++);
+        List<CompletableFuture<List<TableRun.Encoded>>> runs = new ArrayList<>();
+        for (List<ChangeBuffer.Part> parts : buffer.tables().values()) {
+            for (ChangeBuffer.Part part : parts) {
+                if (part instanceof TableRun run) {
+                    runs.add(CompletableFuture.supplyAsync(run::encode, environment.cpu()));
+                }
+            }
+        }
+        CompletableFuture<List<TableSteps>> stored =
+                allOf(runs).thenApplyAsync(encoded -> store(object, buffer, encoded), environment.io());
+        inFlight.add(new InFlight(stored, buffer.weight()));
+        return stored;
+    }
+
+    /** An upload to wait for if those under way weigh this much. Throws if one has failed. */
+    Optional<CompletableFuture<?>> blocker(long maxWeight) {
+        for (Iterator<InFlight> uploads = inFlight.iterator(); uploads.hasNext(); ) {
+            CompletableFuture<?> upload = uploads.next().done();
+            if (upload.isDone()) {
+                upload.join();
+                uploads.remove();
+            }
+        }
+        long weight = inFlight.stream().mapToLong(InFlight::weight).sum();
+        return weight >= maxWeight ? Optional.of(inFlight.getFirst().done()) : Optional.empty();
+    }
+
+    /** Why an upload is waiting, if one is. */
+    Optional<String> trouble() {
+        return trouble;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    static <T> CompletableFuture<List<T>> allOf(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    private List<TableSteps> store(String object, ChangeBuffer buffer, List<List<TableRun.Encoded>> encodedRuns) {
+        EncodedFile.Pack pack = EncodedFile.pack(
+                object,
+                encodedRuns.stream()
+                        .flatMap(List::stream)
+                        .map(TableRun.Encoded::file)
+                        .toList());
+        if (!pack.files().isEmpty()) {
+            create(object, pack.bytes());
+        }
+        Iterator<List<TableRun.Encoded>> runs = encodedRuns.iterator();
+        Iterator<DataFile> files = pack.files().iterator();
+        List<TableSteps> tables = new ArrayList<>();
+        buffer.tables().forEach((tableId, parts) -> {
+            List<Step> steps = new ArrayList<>();
+            for (ChangeBuffer.Part part : parts) {
+                switch (part) {
+                    case ChangeBuffer.Truncate truncate -> steps.add(truncate.step());
+                    case TableRun _ ->
+                        runs.next()
+                                .forEach(encoded -> steps.add(new Segment(
+                                        encoded.kind(), files.next(), encoded.deadRows(), Optional.empty())));
+                }
+            }
+            tables.add(new TableSteps(tableId, steps));
+        });
+        return tables;
+    }
+
+    private void create(String object, byte[] bytes) {
+        Duration patience =
+                PATIENCE.plus(PATIENCE_PER_MEGABYTE.multipliedBy(bytes.length).dividedBy(1 << 20));
+        Duration pause = FIRST_PAUSE;
+        while (!stopped) {
+            try {
+                // Only this epoch's one writer uses the name, so an object that exists is from an earlier attempt.
+                var _ = environment.hedged(patience, () -> definite(store.create(object, bytes)));
+                trouble = Optional.empty();
+                return;
+            } catch (StoreException e) {
+                if (pause.equals(LONGEST_PAUSE)) {
+                    trouble = Optional.of("Capture cannot upload changes: " + e.getMessage());
+                }
+                environment.sleep(pause);
+                pause = pause.equals(LONGEST_PAUSE) ? pause : pause.multipliedBy(2);
+            }
+        }
+        throw new CancellationException("Capture has stopped");
+    }
+
+    private static CreateResult definite(CreateResult result) {
+        if (result instanceof CreateResult.Unknown(StoreException cause)) {
+            throw cause;
+        }
+        return result;
+    }
+}
