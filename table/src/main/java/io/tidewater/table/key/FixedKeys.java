@@ -41,6 +41,19 @@ record FixedKeys(long[][] words) implements Keys {
     }
 
     @Override
+    public long stepsTo(int row, Keys other, int otherRow) {
+        long[][] otherWords = ((FixedKeys) other).words;
+        int last = words.length - 1;
+        for (int w = 0; w < last; w++) {
+            if (words[w][row] != otherWords[w][otherRow]) {
+                return Long.MAX_VALUE;
+            }
+        }
+        long steps = otherWords[last][otherRow] - words[last][row];
+        return steps < 0 ? Long.MAX_VALUE : steps;
+    }
+
+    @Override
     public Key key(int row) {
         byte[] bytes = new byte[words.length * Long.BYTES];
         for (int w = 0; w < words.length; w++) {

@@ -15,6 +15,12 @@ public sealed interface Keys permits FixedKeys, VariableKeys {
 
     int compare(int row, Key other);
 
+    /**
+     * How often the row's key must be counted up by one in its last eight bytes to give the other, which is not below
+     * it. {@link Long#MAX_VALUE} if it never does, or only after that many.
+     */
+    long stepsTo(int row, Keys other, int otherRow);
+
     Key key(int row);
 
     /** A well-mixed hash of the row's key, the same on every machine. */

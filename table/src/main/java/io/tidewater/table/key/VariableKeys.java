@@ -30,6 +30,27 @@ record VariableKeys(BytesVector encoded) implements Keys {
     }
 
     @Override
+    public long stepsTo(int row, Keys other, int otherRow) {
+        BytesVector theirs = ((VariableKeys) other).encoded;
+        if (encoded.length(row) < Long.BYTES || encoded.length(row) != theirs.length(otherRow)) {
+            return compare(row, other, otherRow) == 0 ? 0 : Long.MAX_VALUE;
+        }
+        int last = encoded.end(row) - Long.BYTES;
+        int otherLast = theirs.end(otherRow) - Long.BYTES;
+        long steps = Words.bigLong(theirs.data(), otherLast) - Words.bigLong(encoded.data(), last);
+        return steps >= 0
+                        && Arrays.equals(
+                                encoded.data(),
+                                encoded.start(row),
+                                last,
+                                theirs.data(),
+                                theirs.start(otherRow),
+                                otherLast)
+                ? steps
+                : Long.MAX_VALUE;
+    }
+
+    @Override
     public Key key(int row) {
         return new Key(encoded.get(row));
     }

@@ -1,5 +1,8 @@
 package io.tidewater.table.metalog;
 
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.TableSchema;
 
 /** A change to which tables exist, to their shape, or to whether they can be read, made by the commit at a position. */
@@ -21,4 +24,33 @@ public sealed interface SchemaChange {
 
     /** While a table is being copied from the source it holds only some of its rows, and reads of it must fail. */
     record Copying(long position, int tableId, boolean copying) implements SchemaChange {}
+
+    default void writeTo(ByteOutput out) {
+        out.writeVarLong(position());
+        switch (this) {
+            case Define define -> {
+                out.write(0);
+                SchemaCodec.write(out, define.table());
+            }
+            case Drop drop -> {
+                out.write(1);
+                out.writeVarLong(drop.tableId());
+            }
+            case Copying copying -> {
+                out.write(2);
+                out.writeVarLong(copying.tableId());
+                out.writeBoolean(copying.copying());
+            }
+        }
+    }
+
+    static SchemaChange readFrom(ByteInput in) {
+        long position = in.readVarLong();
+        return switch (in.readByte()) {
+            case 0 -> new Define(position, SchemaCodec.read(in));
+            case 1 -> new Drop(position, in.readVarInt());
+            case 2 -> new Copying(position, in.readVarInt(), in.readBoolean());
+            default -> throw in.damaged("a schema change has an unknown tag");
+        };
+    }
 }

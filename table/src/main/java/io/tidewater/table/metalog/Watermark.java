@@ -1,5 +1,8 @@
 package io.tidewater.table.metalog;
 
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+
 /**
  * A position at the end of a batch. Times are microseconds since 1970, by the source's clock.
  *
@@ -9,4 +12,14 @@ package io.tidewater.table.metalog;
 public record Watermark(long position, long commitTimeMicros, long freshAsOfMicros) {
     /** Before the first commit. */
     public static final Watermark START = new Watermark(0, 0, 0);
+
+    public void writeTo(ByteOutput out) {
+        out.writeVarLong(position);
+        out.writeZigZag(commitTimeMicros);
+        out.writeZigZag(freshAsOfMicros);
+    }
+
+    public static Watermark readFrom(ByteInput in) {
+        return new Watermark(in.readVarLong(), in.readZigZag(), in.readZigZag());
+    }
 }

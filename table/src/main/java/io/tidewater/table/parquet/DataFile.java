@@ -10,6 +10,7 @@ import java.util.List;
  * A stored Parquet file with at least one row: a whole object, or a range of a pack.
  *
  * @param indexOffset where its {@link FileIndex} starts, counted from the start of the file
+ * @param groupBytes roughly the heap that its largest row group takes once decoded
  * @param columns one for each column that the file has
  */
 public record DataFile(
@@ -19,6 +20,7 @@ public record DataFile(
         int indexOffset,
         int indexLength,
         int rows,
+        int groupBytes,
         KeyRange keys,
         List<ColumnStats> columns) {
     public DataFile {
@@ -37,7 +39,7 @@ public record DataFile(
 
     /** The same bytes in another place. */
     public DataFile at(String newObject, long newOffset) {
-        return new DataFile(newObject, newOffset, length, indexOffset, indexLength, rows, keys, columns);
+        return new DataFile(newObject, newOffset, length, indexOffset, indexLength, rows, groupBytes, keys, columns);
     }
 
     public void writeWithoutObject(ByteOutput out) {
@@ -46,6 +48,7 @@ public record DataFile(
         out.writeVarLong(indexOffset);
         out.writeVarLong(indexLength);
         out.writeVarLong(rows);
+        out.writeVarLong(groupBytes);
         keys.writeTo(out);
         out.writeList(columns, column -> column.writeTo(out));
     }
@@ -54,6 +57,7 @@ public record DataFile(
         return new DataFile(
                 object,
                 in.readVarLong(),
+                in.readVarInt(),
                 in.readVarInt(),
                 in.readVarInt(),
                 in.readVarInt(),

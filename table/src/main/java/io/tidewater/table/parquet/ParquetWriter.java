@@ -37,6 +37,7 @@ public final class ParquetWriter {
     private int bufferedRows;
     private long bufferedStringBytes;
     private int writtenRows;
+    private long largestGroupBytes;
     private Key lastKey = new Key(new byte[0]);
 
     public ParquetWriter(List<Column> columns, List<Integer> keyColumnIds) {
@@ -92,7 +93,16 @@ public final class ParquetWriter {
         KeyRange keys = groups.getFirst().keys().span(groups.getLast().keys());
         return new EncodedFile(
                 file.toByteArray(),
-                new DataFile("", 0, file.size(), indexOffset, index.length, writtenRows, keys, fileStats()));
+                new DataFile(
+                        "",
+                        0,
+                        file.size(),
+                        indexOffset,
+                        index.length,
+                        writtenRows,
+                        Math.toIntExact(largestGroupBytes),
+                        keys,
+                        fileStats()));
     }
 
     private void writeRowGroup() {
@@ -112,6 +122,8 @@ public final class ParquetWriter {
                 KeyRange.of(keys),
                 chunks.stream().map(ChunkEncoder.Written::chunk).toList()));
         writtenRows += bufferedRows;
+        largestGroupBytes =
+                Math.max(largestGroupBytes, bufferedStringBytes + (long) Long.BYTES * bufferedRows * columns.size());
         buffered.clear();
         bufferedRows = 0;
         bufferedStringBytes = 0;

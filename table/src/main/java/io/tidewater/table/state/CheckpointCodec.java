@@ -1,0 +1,120 @@
+package io.tidewater.table.state;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.schema.SchemaCodec;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.pcollections.HashTreePMap;
+import org.pcollections.TreePMap;
+
+/** The stored form of a whole state, which {@code docs/format.md} describes. */
+public final class CheckpointCodec {
+    private CheckpointCodec() {}
+
+    public static byte[] encode(MirrorState state) {
+        ByteOutput out = new ByteOutput();
+        out.writeVarLong(state.version());
+        out.writeVarLong(state.epoch());
+        out.writeString(state.committer());
+        out.writeVarLong(state.clockMillis());
+        out.writeVarLong(state.checkpoint().version());
+        out.writeString(state.checkpoint().object());
+        out.writeVarLong(state.control().request());
+        out.writeBoolean(state.paused());
+        state.applied().writeTo(out);
+        out.writeVarLong(state.nextFileId());
+        out.writeList(state.tables().values(), table -> write(out, table));
+        out.writeList(state.pending().values(), span -> span.writeTo(out));
+        writeNumbered(out, state.condemned(), condemned -> {
+            out.writeVarLong(condemned.clockMillis());
+            out.writeList(condemned.objects(), out::writeString);
+            out.writeVarLong(condemned.metalogFloor());
+            out.writeVarLong(condemned.versionFloor());
+        });
+        return out.toChecksummedBytes();
+    }
+
+    static MirrorState decode(Checkpoint checkpoint, byte[] bytes) {
+        ByteInput in = ByteInput.ofChecksummed("The checkpoint " + checkpoint.object(), bytes);
+        in.check(in.readVarLong() == checkpoint.version(), "it is of another version");
+        long epoch = in.readVarLong();
+        String committer = in.readString();
+        long clockMillis = in.readVarLong();
+        Checkpoint previous = new Checkpoint(in.readVarLong(), in.readString());
+        Control control = new Control(in.readVarLong(), in.readBoolean());
+        Progress applied = Progress.readFrom(in);
+        long nextFileId = in.readVarLong();
+        List<TableState> tables = in.readList(() -> readTable(in));
+        List<Span> pending = in.readList(() -> Span.readFrom(in));
+        TreePMap<Long, Condemned> condemned = readNumbered(
+                in,
+                () -> new Condemned(in.readVarLong(), in.readList(in::readString), in.readVarLong(), in.readVarLong()));
+        Map<String, Integer> uses = new HashMap<>();
+        Stream.concat(
+                        tables.stream().flatMap(TableState::objects),
+                        pending.stream().flatMap(Span::objects))
+                .forEach(object -> uses.merge(object, 1, Integer::sum));
+        return new MirrorState(
+                checkpoint.version(),
+                epoch,
+                committer,
+                clockMillis,
+                previous,
+                control,
+                applied,
+                nextFileId,
+                index(tables, TableState::id),
+                index(pending, span -> span.end().batch()),
+                condemned,
+                HashTreePMap.from(uses));
+    }
+
+    private static void write(ByteOutput out, TableState table) {
+        SchemaCodec.write(out, table.schema());
+        out.writeBoolean(table.copying());
+        out.writeList(table.files().values(), file -> file.writeTo(out));
+        out.writeVarLong(table.feed().oldestPosition());
+        writeNumbered(out, table.feed().items(), item -> item.writeTo(out));
+    }
+
+    private static TableState readTable(ByteInput in) {
+        TableSchema schema = SchemaCodec.read(in);
+        boolean copying = in.readBoolean();
+        List<TargetFile> files = in.readList(() -> TargetFile.readFrom(in));
+        Feed feed = new Feed(in.readVarLong(), readNumbered(in, () -> Feed.Item.readFrom(in)));
+        return new TableState(
+                schema,
+                copying,
+                index(files, TargetFile::id),
+                files.stream().mapToLong(TargetFile::liveRows).sum(),
+                feed);
+    }
+
+    private static <V> void writeNumbered(ByteOutput out, TreePMap<Long, V> values, Consumer<V> write) {
+        out.writeList(values.entrySet(), numbered -> {
+            out.writeVarLong(numbered.getKey());
+            write.accept(numbered.getValue());
+        });
+    }
+
+    private static <V> TreePMap<Long, V> readNumbered(ByteInput in, Supplier<V> read) {
+        TreeMap<Long, V> values = new TreeMap<>();
+        in.readList(() -> Map.entry(in.readVarLong(), read.get()))
+                .forEach(numbered -> values.put(numbered.getKey(), numbered.getValue()));
+        return TreePMap.fromSortedMap(values);
+    }
+
+    private static <K extends Comparable<K>, V> TreePMap<K, V> index(List<V> values, Function<V, K> key) {
+        TreeMap<K, V> indexed = new TreeMap<>();
+        values.forEach(value -> indexed.put(key.apply(value), value));
+        return TreePMap.fromSortedMap(indexed);
+    }
+}

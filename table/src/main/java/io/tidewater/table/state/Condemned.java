@@ -1,0 +1,15 @@
+package io.tidewater.table.state;
+
+import java.util.List;
+
+/**
+ * What one version made useless. It may be deleted once {@code tables.retention} has passed on the log's clock.
+ *
+ * @param metalogFloor no reader of this version or a later one needs the metalog below this slot
+ * @param versionFloor the same for the version log
+ */
+public record Condemned(long clockMillis, List<String> objects, long metalogFloor, long versionFloor) {
+    public Condemned {
+        objects = List.copyOf(objects);
+    }
+}

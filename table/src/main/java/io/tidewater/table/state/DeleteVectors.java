@@ -1,0 +1,44 @@
+package io.tidewater.table.state;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.vector.Mask;
+
+/** Reads the masks of target files, and keeps their stored parts in a bounded cache. Any thread may use it. */
+public final class DeleteVectors {
+    private final Environment environment;
+    private final ObjectStore store;
+    private final Cache<Deletes.Stored, Mask> cache;
+
+    public DeleteVectors(Environment environment, ObjectStore store, long cacheBytes) {
+        this.environment = environment;
+        this.store = store;
+        this.cache = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(cacheBytes)
+                .weigher((Deletes.Stored _, Mask mask) -> 200 + (int) mask.retainedBytes())
+                .build();
+    }
+
+    /** Makes at most one request, which throws {@link MissingFileException} if the version has outlived its retention. */
+    public Mask mask(Deletes deletes) {
+        return deletes.stored().map(this::load).orElse(Mask.NONE).union(deletes.recent());
+    }
+
+    /** Saves reading back a vector that this node has just stored. */
+    public void remember(Deletes.Stored stored, Mask mask) {
+        cache.put(stored, mask);
+    }
+
+    private Mask load(Deletes.Stored stored) {
+        Mask mask = cache.getIfPresent(stored);
+        if (mask == null) {
+            mask = stored.decode(stored.extent().read(environment, store));
+            remember(stored, mask);
+        }
+        return mask;
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidewater.table.state;
+
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.parquet.MissingFileException;
+
+/** A range of an object. */
+public record Extent(String object, long offset, int length) {
+    /** Throws {@link MissingFileException} once cleanup has deleted the object. */
+    public byte[] read(Environment environment, ObjectStore store) {
+        return Retries.call(environment, () -> store.get(object, offset, length))
+                .orElseThrow(() -> new MissingFileException(object));
+    }
+
+    public void writeTo(ByteOutput out) {
+        out.writeString(object);
+        out.writeVarLong(offset);
+        out.writeVarLong(length);
+    }
+
+    public static Extent readFrom(ByteInput in) {
+        return new Extent(in.readString(), in.readVarLong(), in.readVarInt());
+    }
+}

@@ -1,0 +1,242 @@
+package io.tidewater.table.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.Step;
+import io.tidewater.table.metalog.TableSteps;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.Mask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * Takes a state through one entry. It counts the uses of every object, so an object is condemned by the very entry that
+ * stops using it, and never while a pack's other files or the feed still need it.
+ */
+final class Fold {
+    private final MirrorState before;
+    private final VersionEntry entry;
+    private final Map<String, Integer> addedUses = new TreeMap<>();
+    private Control control;
+    private Progress applied;
+    private long nextFileId;
+    private TreePMap<Integer, TableState> tables;
+    private TreePMap<Long, Span> pending;
+    private TreePMap<Long, Condemned> condemned;
+
+    Fold(MirrorState before, VersionEntry entry) {
+        this.before = before;
+        this.entry = entry;
+        control = before.control();
+        applied = before.applied();
+        nextFileId = before.nextFileId();
+        tables = before.tables();
+        pending = before.pending();
+        condemned = before.condemned();
+    }
+
+    MirrorState result(long epoch) {
+        entry.changes().forEach(this::take);
+        checkState(
+                applied.equals(entry.applied()),
+                "The entry says %s is applied, and its changes say %s",
+                entry.applied(),
+                applied);
+        List<String> unused = new ArrayList<>();
+        PMap<String, Integer> uses = before.uses();
+        for (Map.Entry<String, Integer> added : addedUses.entrySet()) {
+            int count = uses.getOrDefault(added.getKey(), 0) + added.getValue();
+            uses = count == 0 ? uses.minus(added.getKey()) : uses.plus(added.getKey(), count);
+            if (count == 0) {
+                unused.add(added.getKey());
+            }
+        }
+        boolean newCheckpoint = !entry.checkpoint().equals(before.checkpoint());
+        if (newCheckpoint && before.checkpoint().version() > 0) {
+            unused.add(before.checkpoint().object());
+        }
+        long version = before.version() + 1;
+        if (!unused.isEmpty()) {
+            condemned = condemned.plus(
+                    version,
+                    new Condemned(
+                            entry.clockMillis(),
+                            unused,
+                            compactedBatch(),
+                            entry.checkpoint().version()));
+        }
+        return new MirrorState(
+                version,
+                epoch,
+                entry.committer(),
+                entry.clockMillis(),
+                entry.checkpoint(),
+                control,
+                applied,
+                nextFileId,
+                tables,
+                pending,
+                condemned,
+                uses);
+    }
+
+    private void take(Change change) {
+        switch (change) {
+            case Change.Compacted(Span span) -> {
+                checkState(
+                        span.firstBatch() == compactedBatch() + 1,
+                        "Batch %s does not follow batch %s",
+                        span.firstBatch(),
+                        compactedBatch());
+                add(span);
+            }
+            case Change.Recompacted(Span span) -> replaceSpans(span);
+            case Change.Applied(long batch) -> {
+                checkState(pending.containsKey(batch), "No pending span ends at batch %s", batch);
+                pending.headMap(batch, true).values().forEach(this::apply);
+            }
+            case Change.FileAdded(int table, TargetFile file) -> {
+                checkState(file.id() >= nextFileId, "File id %s has been used", file.id());
+                nextFileId = file.id() + 1;
+                put(table(table).with(file));
+                count(file.objects(), 1);
+            }
+            case Change.FileRemoved(int table, long id) -> {
+                TargetFile file = table(table).file(id);
+                put(table(table).without(file));
+                count(file.objects(), -1);
+            }
+            case Change.RowsDeleted(int table, long id, Mask rows) -> {
+                TargetFile file = table(table).file(id);
+                replaceDeletes(table, file, file.deletes().plus(rows), rows.count());
+            }
+            case Change.DeletesStored(int table, long id, Deletes.Stored vector) ->
+                replaceDeletes(table, table(table).file(id), new Deletes(Optional.of(vector), Mask.NONE), 0);
+            case Change.FeedMerged merged -> mergeFeed(merged);
+            case Change.FeedExpired(int table, long last) -> expireFeed(table(table), last);
+            case Change.Controlled(Control requested) -> control = requested;
+            case Change.Condemn(List<String> objects) -> count(objects.stream(), 0);
+            case Change.Deleted(long version) ->
+                condemned = condemned.minusAll(condemned.headMap(version, true).keySet());
+        }
+    }
+
+    private long compactedBatch() {
+        return pending.isEmpty() ? applied.batch() : pending.lastKey();
+    }
+
+    private void add(Span span) {
+        pending = pending.plus(span.end().batch(), span);
+        count(span.objects(), 1);
+    }
+
+    private void remove(Span span) {
+        pending = pending.minus(span.end().batch());
+        count(span.objects(), -1);
+    }
+
+    private void replaceSpans(Span merged) {
+        List<Span> old = List.copyOf(
+                pending.subMap(merged.firstBatch(), true, merged.end().batch(), true)
+                        .values());
+        checkState(
+                !old.isEmpty()
+                        && old.getFirst().firstBatch() == merged.firstBatch()
+                        && old.getLast().end().equals(merged.end()),
+                "No pending spans cover exactly batches %s to %s",
+                merged.firstBatch(),
+                merged.end().batch());
+        old.forEach(this::remove);
+        add(merged);
+    }
+
+    private void apply(Span span) {
+        for (SchemaChange change : span.schemaChanges()) {
+            TableState table = tables.get(change.tableId());
+            if (change instanceof SchemaChange.Define(long position, TableSchema schema)) {
+                put(table == null ? TableState.created(schema, position) : table.with(schema, table.copying()));
+            } else if (change instanceof SchemaChange.Copying copying && table != null) {
+                put(table.with(table.schema(), copying.copying()));
+            }
+        }
+        for (TableSteps steps : span.tables()) {
+            for (Step step : steps.steps()) {
+                Feed.Item item = new Feed.Item(step, entry.clockMillis());
+                TableState table = table(steps.tableId());
+                put(table.with(table.feed().plus(item)));
+                count(item.objects(), 1);
+            }
+        }
+        for (SchemaChange change : span.schemaChanges()) {
+            if (change instanceof SchemaChange.Drop && tables.containsKey(change.tableId())) {
+                count(table(change.tableId()).objects(), -1);
+                tables = tables.minus(change.tableId());
+            }
+        }
+        remove(span);
+        applied = span.end();
+    }
+
+    private void replaceDeletes(int table, TargetFile file, Deletes deletes, int added) {
+        checkState(
+                deletes.count() == file.deletes().count() + added, "The deletes of file %s do not add up", file.id());
+        TargetFile changed = file.with(deletes);
+        put(table(table).with(changed));
+        if (!deletes.stored().equals(file.deletes().stored())) {
+            count(file.objects(), -1);
+            count(changed.objects(), 1);
+        }
+    }
+
+    private void mergeFeed(Change.FeedMerged merged) {
+        TableState table = table(merged.tableId());
+        TreePMap<Long, Feed.Item> items = table.feed().items();
+        Map<Long, Feed.Item> old = items.subMap(merged.first(), true, merged.last(), true);
+        checkState(
+                old.containsKey(merged.first())
+                        && old.containsKey(merged.last())
+                        && old.size() >= merged.items().size(),
+                "The feed of table %s lacks the merged items",
+                table.id());
+        count(old.values().stream().flatMap(Feed.Item::objects), -1);
+        count(merged.items().stream().flatMap(Feed.Item::objects), 1);
+        items = items.minusAll(old.keySet());
+        for (int i = 0; i < merged.items().size(); i++) {
+            items = items.plus(merged.first() + i, merged.items().get(i));
+        }
+        put(table.with(new Feed(table.feed().oldestPosition(), items)));
+    }
+
+    private void expireFeed(TableState table, long last) {
+        Map<Long, Feed.Item> old = table.feed().items().headMap(last, true);
+        long oldest = table.feed().oldestPosition();
+        for (Feed.Item item : old.values()) {
+            oldest = Math.max(oldest, item.step().lastPosition() + 1);
+            count(item.objects(), -1);
+        }
+        put(table.with(new Feed(oldest, table.feed().items().minusAll(old.keySet()))));
+    }
+
+    private TableState table(int id) {
+        TableState table = tables.get(id);
+        if (table == null) {
+            throw new IllegalStateException("Version %d has no table %d".formatted(before.version() + 1, id));
+        }
+        return table;
+    }
+
+    private void put(TableState table) {
+        tables = tables.plus(table.id(), table);
+    }
+
+    private void count(Stream<String> objects, int uses) {
+        objects.forEach(object -> addedUses.merge(object, uses, Integer::sum));
+    }
+}

@@ -1,0 +1,67 @@
+package io.tidewater.table.state;
+
+import static java.util.Objects.requireNonNull;
+
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * What the version log says as of one entry. It is immutable, and shares all that did not change with the state before.
+ *
+ * <p>The target tables stand at {@code applied}. The {@code pending} spans follow on without a gap up to
+ * {@link #compacted}, and only the batches after that are read from the metalog. Neither position is ever past a
+ * {@code serve_through} that the metalog has published.
+ *
+ * @param version the entry's slot
+ * @param committer the node that wrote it
+ * @param clockMillis the log's own clock, which runs while there is a committer and never jumps
+ * @param tables by id, as of {@code applied}
+ * @param pending by the last batch of each
+ * @param condemned by the version that condemned them
+ * @param uses how many times the tables and spans name each object
+ */
+public record MirrorState(
+        long version,
+        long epoch,
+        String committer,
+        long clockMillis,
+        Checkpoint checkpoint,
+        Control control,
+        Progress applied,
+        long nextFileId,
+        TreePMap<Integer, TableState> tables,
+        TreePMap<Long, Span> pending,
+        TreePMap<Long, Condemned> condemned,
+        PMap<String, Integer> uses) {
+    public static final MirrorState EMPTY = new MirrorState(
+            0,
+            0,
+            "",
+            0,
+            Checkpoint.NONE,
+            Control.RUNNING,
+            Progress.START,
+            1,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            HashTreePMap.empty());
+
+    public Progress compacted() {
+        return pending.isEmpty() ? applied : pending.lastEntry().getValue().end();
+    }
+
+    public boolean paused() {
+        return control.paused();
+    }
+
+    public TableState table(int id) {
+        return requireNonNull(tables.get(id), () -> "Version %d has no table %d".formatted(version, id));
+    }
+
+    /** The state after the next entry. Throws {@link IllegalStateException} if a change does not fit this one. */
+    public MirrorState next(long writerEpoch, VersionEntry entry) {
+        return new Fold(this, entry).result(writerEpoch);
+    }
+}

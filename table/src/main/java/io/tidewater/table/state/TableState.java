@@ -1,0 +1,59 @@
+package io.tidewater.table.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.table.schema.TableSchema;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
+
+/**
+ * One target table. Whatever a version leaves alone is the same instance as in the version before.
+ *
+ * @param copying whether it holds only some of its rows so far, so that reads of it must fail
+ * @param files by id
+ * @param liveRows how many rows the table has
+ */
+public record TableState(
+        TableSchema schema, boolean copying, TreePMap<Long, TargetFile> files, long liveRows, Feed feed) {
+    static TableState created(TableSchema schema, long position) {
+        return new TableState(schema, false, TreePMap.empty(), 0, new Feed(position, TreePMap.empty()));
+    }
+
+    public int id() {
+        return schema.id();
+    }
+
+    public TargetFile file(long id) {
+        return requireNonNull(files.get(id), () -> "Table %s has no file %d".formatted(schema.name(), id));
+    }
+
+    TableState with(TableSchema newSchema, boolean nowCopying) {
+        return new TableState(newSchema, nowCopying, files, liveRows, feed);
+    }
+
+    TableState with(Feed newFeed) {
+        return new TableState(schema, copying, files, liveRows, newFeed);
+    }
+
+    /** Adds the file, or replaces the one with its id. */
+    TableState with(TargetFile file) {
+        TargetFile old = files.get(file.id());
+        return new TableState(
+                schema,
+                copying,
+                files.plus(file.id(), file),
+                liveRows + file.liveRows() - (old == null ? 0 : old.liveRows()),
+                feed);
+    }
+
+    TableState without(TargetFile file) {
+        return new TableState(schema, copying, files.minus(file.id()), liveRows - file.liveRows(), feed);
+    }
+
+    /** Each object once for each use. */
+    Stream<String> objects() {
+        return Stream.concat(
+                files.values().stream().flatMap(TargetFile::objects),
+                feed.items().values().stream().flatMap(Feed.Item::objects));
+    }
+}
