@@ -2,6 +2,8 @@ package io.tidewater.cli;
 
 import io.tidewater.base.Units;
 import io.tidewater.base.UserError;
+import io.tidewater.cli.command.BenchCommand;
+import io.tidewater.cli.command.DemoCommand;
 import io.tidewater.cli.command.DownCommand;
 import io.tidewater.cli.command.EnvCommand;
 import io.tidewater.cli.command.NodeCommand;
@@ -24,12 +26,14 @@ import picocli.CommandLine.Command;
         versionProvider = VersionCommand.class,
         description = "Mirrors a transactional database into tables on object storage, with every transaction intact.",
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StartCommand.class,
             NodeCommand.class,
             StatusCommand.class,
             EnvCommand.class,
+            BenchCommand.class,
             VersionCommand.class,
         })
 public final class Main {

@@ -1,0 +1,240 @@
+package io.tidewater.bench;
+
+import com.google.common.base.Ascii;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Environment;
+import io.tidewater.bench.check.AnswerChecker;
+import io.tidewater.bench.check.UnknownCommits;
+import io.tidewater.bench.dashboard.Analysts;
+import io.tidewater.bench.dashboard.Auditor;
+import io.tidewater.bench.dashboard.Question;
+import io.tidewater.bench.kestrel.Facts;
+import io.tidewater.bench.kestrel.Loader;
+import io.tidewater.bench.kestrel.Micros;
+import io.tidewater.bench.kestrel.Population;
+import io.tidewater.bench.kestrel.Workload;
+import io.tidewater.bench.kestrel.Writers;
+import io.tidewater.bench.measure.Figures;
+import io.tidewater.bench.measure.Phase;
+import io.tidewater.bench.measure.Timeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.stream.Stream;
+
+/** One run of Kestrel's traffic and dashboards on an empty cluster: load, warm up, play a scenario, check every answer kept. */
+public final class Run {
+    /** Time for every client to connect. */
+    private static final long HEAD_START = 2 * Micros.SECOND;
+
+    private static final long FRESHNESS_PROMISE = 30 * Micros.SECOND;
+    private static final int MAX_VIOLATIONS = 10;
+
+    private record Window(String name, long from, long to) {}
+
+    public interface Action {
+        void run() throws SQLException;
+    }
+
+    private final Cluster cluster;
+    private final Workload workload;
+    private final Facts facts;
+    private final Population population;
+    private final long start = Micros.now() + HEAD_START;
+    private final Timeline timeline = new Timeline();
+    private final BlockingQueue<String> violations = new ArrayBlockingQueue<>(MAX_VIOLATIONS);
+    private final List<Window> windows = new ArrayList<>();
+    private final Map<String, Object> results = new LinkedHashMap<>();
+    private final Writers writers;
+    private final Analysts analysts;
+    private final Auditor auditor;
+    private volatile boolean reading = true;
+    private volatile boolean finished;
+
+    private Run(Cluster cluster, Workload workload, Facts facts) {
+        this.cluster = cluster;
+        this.workload = workload;
+        this.facts = facts;
+        population = new Population(workload);
+        timeline.record(cluster.status());
+        writers = new Writers(cluster, workload, facts, population, start);
+        analysts = new Analysts(cluster, workload, facts, population, start, this::violation);
+        auditor = new Auditor(cluster, facts, this::violation);
+    }
+
+    /** @param timelineFile gets one line of figures for each second */
+    public static Report execute(
+            Cluster cluster, Workload workload, Duration warmUp, Scenario scenario, Optional<Path> timelineFile)
+            throws SQLException, IOException {
+        System.out.printf(
+                "Seed %d: %,d commits/s, %d analysts, %d tables.%n",
+                workload.seed(), workload.rate(), workload.analysts(), workload.tables());
+        var facts = new Facts(workload);
+        cluster.awaitApplied(Loader.load(cluster, workload, facts));
+        return new Run(cluster, workload, facts).play(warmUp, scenario, timelineFile);
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    public Workload workload() {
+        return workload;
+    }
+
+    public Writers writers() {
+        return writers;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    public void phase(String name, Duration duration) throws SQLException {
+        phase(name, () -> Environment.SYSTEM.sleep(duration));
+    }
+
+    /** The commits and queries that are due while the action runs get figures of their own. */
+    public void phase(String name, Action action) throws SQLException {
+        System.out.println("Phase: " + name);
+        long from = Micros.now();
+        action.run();
+        window(name, from, Micros.now());
+    }
+
+    public void window(String name, long from, long to) {
+        windows.add(new Window(name, from, to));
+    }
+
+    /** For scenarios that measure the mirror without readers. */
+    public void stopAnalysts() {
+        reading = false;
+        analysts.stop();
+    }
+
+    public void askEachPanel(Connection mirror) throws SQLException {
+        for (int panel = 1; panel <= Question.PANELS; panel++) {
+            Question question = Question.draw(panel, Micros.now(), population, Environment.SYSTEM.random());
+            Sql.rows(mirror, question.sql(), question.parameters(facts).toArray());
+        }
+    }
+
+    public void result(String name, Object value) {
+        results.put(name, value instanceof Double number ? Figures.rounded(number) : value);
+    }
+
+    public void violation(String what) {
+        if (violations.offer(Ascii.truncate(what, 1000, "…"))) {
+            System.out.println("WRONG: " + what);
+        }
+    }
+
+    private Report play(Duration warmUp, Scenario scenario, Optional<Path> timelineFile)
+            throws SQLException, IOException {
+        Threads watcher = Threads.start("watcher", 1, _ -> watch());
+        Threads audits = Threads.start("auditor", 1, _ -> audit());
+        Micros.sleepUntil(start + Micros.of(warmUp));
+        scenario.play(this);
+        long end = Micros.now();
+        // Commits that were due by the end get a moment to be sent.
+        Environment.SYSTEM.sleep(Duration.ofMillis(200));
+        writers.stop();
+        while (reading
+                && analysts.highestPosition() < writers.lastPosition()
+                && Micros.now() < end + FRESHNESS_PROMISE + HEAD_START) {
+            Environment.SYSTEM.sleep(Duration.ofMillis(100));
+        }
+        stopAnalysts();
+        finished = true;
+        watcher.join();
+        audits.join();
+
+        var figures = new Figures(writers.ledger(), facts, analysts.reads(), timeline);
+        List<Phase> phases = windows.stream()
+                .map(window -> figures.of(window.name(), window.from(), window.to()))
+                .toList();
+        if (timelineFile.isPresent()) {
+            Files.write(timelineFile.get(), figures.csv(start, end));
+        }
+        int checked = checkAnswers();
+        List<String> missed = Stream.concat(violations.stream(), scenario.missedGates(phases).stream())
+                .toList();
+        return new Report(
+                missed.isEmpty(), missed, workload, results, phases, checked, auditor.audits(), writers.errors());
+    }
+
+    private int checkAnswers() throws SQLException {
+        System.out.println("Checking answers, and comparing the mirror with the source.");
+        long began = Micros.now();
+        cluster.verify().forEach(this::violation);
+        result("verify_seconds", Micros.secondsSince(began));
+        try (Connection live = cluster.mirror("live")) {
+            Sql.run(live, "SET statement_timeout = '10min'");
+            if (cluster.hasBuiltInSource()) {
+                Sql.run(
+                        live,
+                        "SET tidewater.min_position = "
+                                + Objects.requireNonNullElse(
+                                        cluster.status().sourcePosition(), writers.lastPosition()));
+            }
+            UnknownCommits.resolve(live, writers, facts);
+            // PostgreSQL's positions are known too roughly to place an answer among the commits.
+            List<Analysts.Answer> answers = cluster.hasBuiltInSource() ? analysts.sampledAnswers() : List.of();
+            var checker = new AnswerChecker(facts, population, writers.ledger(), this::violation);
+            checker.check(answers);
+            checker.checkTotals(live);
+            return answers.size();
+        }
+    }
+
+    private void watch() {
+        for (int second = 0; !finished; second++) {
+            Micros.sleepUntil(start + second * Micros.SECOND);
+            ClusterStatus status = cluster.status();
+            timeline.record(status);
+            if (second % 5 == 0) {
+                System.out.printf(
+                        "%4d s  source %,d  live %,d  applied %,d  lag %.1f s  %,d rows pending  %,d objects  %s%n",
+                        second,
+                        status.sourcePosition(),
+                        status.livePosition(),
+                        status.appliedPosition(),
+                        Objects.requireNonNullElse(status.lagSeconds(), Double.NaN),
+                        status.pendingRows(),
+                        status.storeObjects(),
+                        status.problems().stream().findFirst().orElse(""));
+            }
+        }
+    }
+
+    private void audit() {
+        for (int turn = 0; reading; turn++) {
+            try {
+                auditor.audit(
+                        turn % 5 == 4 ? "applied" : "live",
+                        turn,
+                        workload.patience().multipliedBy(2));
+                if (!writers.unknown().isEmpty()) {
+                    try (Connection live = cluster.mirror(
+                            "live", turn, Sql.impatient(workload.patience().multipliedBy(2)))) {
+                        UnknownCommits.resolve(live, writers, facts);
+                    }
+                }
+            } catch (SQLException e) {
+                System.out.println("An audit got " + e.getSQLState() + ": " + e.getMessage());
+            }
+            Environment.SYSTEM.sleep(Duration.ofSeconds(1));
+        }
+    }
+}

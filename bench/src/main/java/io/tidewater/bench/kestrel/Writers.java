@@ -1,0 +1,112 @@
+package io.tidewater.bench.kestrel;
+
+import io.tidewater.base.Environment;
+import io.tidewater.bench.Cluster;
+import io.tidewater.bench.Sql;
+import io.tidewater.bench.Threads;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** Offers commits on a fixed schedule, whether or not the source keeps up. A commit that fails is not tried again. */
+public final class Writers {
+    private static final double OTHER_TABLE_SHARE = 0.1;
+    private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
+
+    private final Cluster cluster;
+    private final Workload workload;
+    private final Facts facts;
+    private final Population population;
+    private final Zipf otherTables;
+    private final Ledger ledger;
+    private final Set<Integer> unknown = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> errors = new ConcurrentHashMap<>();
+    private final AtomicLong lastPosition = new AtomicLong();
+    private final Threads threads;
+    private volatile boolean stopped;
+
+    public Writers(Cluster cluster, Workload workload, Facts facts, Population population, long start) {
+        this.cluster = cluster;
+        this.workload = workload;
+        this.facts = facts;
+        this.population = population;
+        otherTables = new Zipf(workload.otherTables());
+        ledger = new Ledger(start, workload.rate());
+        threads = Threads.start("writer", workload.writers(), this::write);
+    }
+
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    /** The tickets of commits that may or may not have committed. Whoever finds one removes it. */
+    public Set<Integer> unknown() {
+        return unknown;
+    }
+
+    /** How many commits failed, by SQLSTATE. */
+    public Map<String, Long> errors() {
+        return new TreeMap<>(errors);
+    }
+
+    public long lastPosition() {
+        return lastPosition.get();
+    }
+
+    public void stop() {
+        stopped = true;
+        threads.join();
+    }
+
+    private void write(int index) {
+        var random = new SplittableRandom(workload.seed() + index).split();
+        while (!stopped) {
+            Connection source = null;
+            try {
+                source = cluster.source(Sql.impatient(workload.patience()));
+                var writer = new Writer(source, facts, cluster.hasBuiltInSource());
+                while (!stopped) {
+                    offerNext(writer, random);
+                }
+            } catch (SQLException e) {
+                if (errors.merge(String.valueOf(e.getSQLState()), 1L, Long::sum) == 1) {
+                    System.out.println("A writer got " + e.getSQLState() + ": " + e.getMessage());
+                }
+                Environment.SYSTEM.sleep(RECONNECT_PAUSE);
+            } finally {
+                Sql.abandon(source);
+            }
+        }
+    }
+
+    private void offerNext(Writer writer, RandomGenerator random) throws SQLException {
+        int ticket = ledger.take();
+        Micros.sleepUntil(ledger.due(ticket));
+        Commit commit = population.next(random, ledger.due(ticket));
+        ledger.offer(ticket, commit);
+        try {
+            if (random.nextDouble() < OTHER_TABLE_SHARE) {
+                writer.writeOtherRows(KestrelSchema.otherTable(otherTables.rank(random.nextLong())), commit, random);
+            }
+            long position = writer.send(commit);
+            ledger.acknowledge(ticket, position);
+            lastPosition.accumulateAndGet(position, Math::max);
+            population.settle(commit, true);
+        } catch (SQLException e) {
+            // Only these say that the source turned the transaction down.
+            if (Set.of("53000", "40P01", "25006").contains(String.valueOf(e.getSQLState()))) {
+                population.settle(commit, false);
+            } else {
+                unknown.add(ticket);
+            }
+            throw e;
+        }
+    }
+}

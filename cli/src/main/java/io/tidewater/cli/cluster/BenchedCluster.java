@@ -1,0 +1,107 @@
+package io.tidewater.cli.cluster;
+
+import com.google.common.io.MoreFiles;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Role;
+import io.tidewater.base.UserError;
+import io.tidewater.bench.Cluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+
+/** A local cluster, as the benchmark drives it. */
+public final class BenchedCluster implements Cluster {
+    private final LocalCluster cluster;
+    private final Addresses addresses;
+
+    public BenchedCluster(LocalCluster cluster) {
+        this.cluster = cluster;
+        this.addresses = new Addresses(cluster.config());
+    }
+
+    @Override
+    public Connection source(Properties options) throws SQLException {
+        return DriverManager.getConnection(addresses.sourceJdbcUrl(), options);
+    }
+
+    @Override
+    public Connection mirror(String database, int first, Properties options) throws SQLException {
+        return DriverManager.getConnection(addresses.mirrorJdbcUrl(database, first), options);
+    }
+
+    @Override
+    public boolean hasBuiltInSource() {
+        return !cluster.config().nodes(Role.SOURCE).isEmpty();
+    }
+
+    @Override
+    public ClusterStatus status() {
+        return ClusterStatus.collect(cluster.config());
+    }
+
+    @Override
+    public void pauseApply(boolean paused) {
+        throw new UserError("This build cannot pause.");
+    }
+
+    @Override
+    public void kill(String node) {
+        cluster.kill(node);
+    }
+
+    @Override
+    public void freeze(String node, boolean frozen) {
+        try {
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "kill -%s %d"
+                                    .formatted(
+                                            frozen ? "STOP" : "CONT",
+                                            cluster.process(node).orElseThrow().pid()))
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void wipe(String node) {
+        delete(cluster.config().node(node).dataDir());
+    }
+
+    @Override
+    public void start(String node) {
+        cluster.start(node, false);
+    }
+
+    @Override
+    public List<String> verify() {
+        return List.of("This build cannot verify.");
+    }
+
+    /** Stops the nodes at once and deletes the cluster's own files. */
+    public void destroy() {
+        cluster.killAll();
+        Stream.of(cluster.dir().resolve("data"), cluster.dir().resolve("logs"), cluster.configFile())
+                .filter(Files::exists)
+                .forEach(BenchedCluster::delete);
+    }
+
+    private static void delete(Path folder) {
+        try {
+            MoreFiles.deleteRecursively(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

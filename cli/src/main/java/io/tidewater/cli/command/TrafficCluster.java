@@ -1,0 +1,40 @@
+package io.tidewater.cli.command;
+
+import io.tidewater.base.Role;
+import io.tidewater.cli.cluster.BenchedCluster;
+import io.tidewater.cli.cluster.ClusterPlan;
+import io.tidewater.cli.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * The cluster that {@code bench} or {@code demo} fills with Kestrel's tables. One that was there before is used as it is
+ * and left running; one made for the run is removed when the process ends, unless the operator keeps it.
+ */
+final class TrafficCluster {
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "A cluster without Kestrel's tables, or where to make one (default: .tidewater).")
+    Path dir = Path.of(".tidewater");
+
+    @Option(names = "--keep", description = "Leaves a cluster that was made for this run running, with its data.")
+    boolean keep;
+
+    @Mixin
+    ShapeOptions shape = new ShapeOptions();
+
+    LocalCluster up(Map<Role, Integer> defaultCounts, Map<String, String> defaultSettings) {
+        boolean existed = LocalCluster.exists(dir);
+        ClusterPlan plan = existed ? shape.plan() : shape.plan().withDefaults(defaultCounts, defaultSettings);
+        LocalCluster cluster = LocalCluster.prepare(dir, plan);
+        if (!existed && !keep) {
+            Runtime.getRuntime().addShutdownHook(new Thread(new BenchedCluster(cluster)::destroy));
+        }
+        System.out.printf("Starting %d nodes in %s.%n", cluster.config().nodes().size(), cluster.dir());
+        cluster.up();
+        return cluster;
+    }
+}
