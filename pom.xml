@@ -323,6 +323,14 @@
     <!-- Error Prone on all code, and NullAway on the main source alone. -->
     <profile>
       <id>lint</id>
+      <dependencies>
+        <!-- pgjdbc's classes carry these annotations, and the compiler warns without them. -->
+        <dependency>
+          <groupId>org.checkerframework</groupId>
+          <artifactId>checker-qual</artifactId>
+          <version>4.3.1</version>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>
