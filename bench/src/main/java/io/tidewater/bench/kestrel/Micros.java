@@ -12,7 +12,9 @@ import java.util.concurrent.locks.LockSupport;
 public final class Micros {
     public static final long SECOND = 1_000_000;
 
+    @SuppressWarnings("TimeInStaticInitializer") // The wall clock is read once, so that it cannot jump.
     private static final long START = of(Instant.now());
+
     private static final long START_NANOS = System.nanoTime();
 
     private Micros() {}
