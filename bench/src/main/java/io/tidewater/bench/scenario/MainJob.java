@@ -69,7 +69,7 @@ public record MainJob(Duration duration) implements Scenario {
     }
 
     private static void requireFlat(List<String> missed, String what, long before, long after, long slack) {
-        if (after > Math.max(before * FLAT, before + slack)) {
+        if (after > before * FLAT && after > before + slack) {
             missed.add("The %s grew from %,d to %,d over the second half.".formatted(what, before, after));
         }
     }
