@@ -1,0 +1,77 @@
+package io.tidewater.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigFileTest {
+    @TempDir
+    Path dir;
+
+    private Path file;
+    private ClusterConfig config;
+
+    @BeforeEach
+    void write() {
+        file = dir.resolve("cluster.conf");
+        config = ClusterConfig.generate(
+                List.of(new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 10_000, dir.resolve("data/with space"))),
+                Map.of("apply.interval", "2s", "source.url", "postgresql://me:a=b#c@localhost/shop"));
+        ConfigFile.write(file, config);
+    }
+
+    @Test
+    void readsWhatItWroteAndHidesItFromOthers() throws IOException {
+        assertThat(ConfigFile.read(file)).isEqualTo(config);
+        assertThat(config.get(Settings.APPLY_INTERVAL)).isEqualTo(Duration.ofSeconds(2));
+        assertThat(config.get(Settings.CHANGES_RETENTION)).isEqualTo(Duration.ofDays(7));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    void readsAFileSavedOnWindows() throws IOException {
+        Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", " \r\n"));
+        assertThat(ConfigFile.read(file)).isEqualTo(config);
+    }
+
+    @Test
+    void namesTheEncodingThatItNeeds() throws IOException {
+        Files.writeString(file, Files.readString(file), StandardCharsets.UTF_16);
+        assertThatThrownBy(() -> ConfigFile.read(file))
+                .isInstanceOf(UserError.class)
+                .hasMessageContaining("UTF-8");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            apply.intervall = 1s          | Did you mean
+            apply.interval = 3s           | is set twice
+            tables.retention = soon       | 'soon' is not a duration
+            tables.retention = 0s         | more than zero
+            source.max_backlog = 99999999999TB | is not a size
+            tables.retention              | expected 'key = value'
+            node.x = cache host:1 dir     | the role of x is 'cache'
+            node.../x = query host:1 dir  | expected 'node.NAME
+            node.x = query host:70000 dir | expected 'node.NAME
+            """)
+    void namesTheCauseOfABadLine(String line, String cause) throws IOException {
+        Files.writeString(file, Files.readString(file) + line);
+        assertThatThrownBy(() -> ConfigFile.read(file))
+                .isInstanceOf(UserError.class)
+                .hasMessageContaining(cause);
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathConstants;
+import javax.xml.xpath.XPathFactory;
+import org.junit.jupiter.api.Test;
+import org.w3c.dom.NodeList;
+
+/** Dependencies point down the layers, never up or sideways. */
+class ModuleDependencyTest {
+    private static final List<Set<String>> LAYERS = List.of(
+            Set.of("base"),
+            Set.of("objects", "pgwire", "consensus"),
+            Set.of("log", "testkit"),
+            Set.of("table"),
+            Set.of("dialect"),
+            Set.of("capture", "apply", "query", "catalog"),
+            Set.of("source", "postgres", "store"),
+            Set.of("bench", "chaos", "simulation"),
+            Set.of("cli"));
+
+    @Test
+    void everyModuleHasALayer() throws Exception {
+        assertThat(texts("", "/project/modules/module"))
+                .containsExactlyInAnyOrderElementsOf(
+                        LAYERS.stream().flatMap(Set::stream).toList());
+    }
+
+    @Test
+    void modulesDependOnlyOnLowerLayers() throws Exception {
+        Set<String> below = new HashSet<>();
+        for (Set<String> layer : LAYERS) {
+            for (String module : layer) {
+                assertThat(dependencies(module)).as(module).isSubsetOf(below);
+            }
+            below.addAll(layer);
+        }
+    }
+
+    @Test
+    void checkersShareNoCodeWithTheMirror() throws Exception {
+        assertThat(dependencies("bench")).isSubsetOf("base", "objects");
+        assertThat(dependencies("chaos")).isSubsetOf("base", "objects");
+    }
+
+    @Test
+    void onlyTheSimulationShipsWithTheTestKit() throws Exception {
+        for (String module : texts("", "/project/modules/module[. != 'simulation']")) {
+            assertThat(dependencies(module)).as(module).doesNotContain("testkit");
+        }
+    }
+
+    private static List<String> dependencies(String module) throws Exception {
+        return texts(
+                        module,
+                        "/project/dependencies/dependency[groupId='io.tidewater' and not(scope='test')]/artifactId")
+                .stream()
+                .map(artifact -> artifact.substring("tidewater-".length()))
+                .toList();
+    }
+
+    private static List<String> texts(String module, String path) throws Exception {
+        var pom = DocumentBuilderFactory.newDefaultInstance()
+                .newDocumentBuilder()
+                .parse(TestCluster.ROOT.resolve(module, "pom.xml").toFile());
+        var nodes = (NodeList) XPathFactory.newDefaultInstance().newXPath().evaluate(path, pom, XPathConstants.NODESET);
+        return IntStream.range(0, nodes.getLength())
+                .mapToObj(index -> nodes.item(index).getTextContent())
+                .toList();
+    }
+}
