@@ -18,6 +18,14 @@
       <artifactId>tidewater-objects</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-testkit</artifactId>
       <scope>test</scope>

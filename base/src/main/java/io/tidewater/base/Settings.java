@@ -1,5 +1,7 @@
 package io.tidewater.base;
 
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +48,25 @@ public final class Settings {
     // Store
     public static final Setting<String> STORE_LATENCY = choice(
             "store.latency", "The delay that the built-in store adds to each request: `s3` or `none`.", "s3", "none");
+    public static final Setting<List<String>> STORE_VOTERS = add(
+            "store.voters",
+            "",
+            "The store nodes that replicate the namespace, separated by commas. Empty means the first five, three or one.",
+            text -> Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text));
+    public static final Setting<Duration> STORE_REPAIR_AFTER = duration(
+            "store.repair_after", "1m", "How long a store node may be silent before its copies are made elsewhere.");
+    public static final Setting<Duration> STORE_SCRUB_INTERVAL =
+            duration("store.scrub_interval", "1d", "How often each store node reads and checks all its copies.");
+    public static final Setting<Long> STORE_DISK_RESERVE =
+            add("store.disk_reserve", "256MB", "Disk that each store node leaves free for its log.", Units::bytes);
+    public static final Setting<Double> STORE_INJECT_ERRORS =
+            share("store.inject_errors", "Share of requests that the built-in store answers with 500 or 409.");
+    public static final Setting<Double> STORE_INJECT_SLOWDOWNS =
+            share("store.inject_slowdowns", "Share of requests that it answers with 503 SlowDown.");
+    public static final Setting<Double> STORE_INJECT_LOST_REPLIES =
+            share("store.inject_lost_replies", "Share of requests that take effect and get no reply.");
+    public static final Setting<Double> STORE_INJECT_LATE_ARRIVALS =
+            share("store.inject_late_arrivals", "Share of requests that get no reply and take effect up to 5 s later.");
 
     // Processes
     public static final Setting<String> STORE_URL =
@@ -91,6 +112,16 @@ public final class Settings {
                 "auto",
                 meaning,
                 text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(positive(Units.bytes(text))));
+    }
+
+    private static Setting<Double> share(String name, String meaning) {
+        return add(name, "0", meaning, text -> {
+            Double share = Doubles.tryParse(text);
+            if (share == null || !(share >= 0 && share <= 1)) {
+                throw new IllegalArgumentException("'%s' is not a number from 0 to 1".formatted(text));
+            }
+            return share;
+        });
     }
 
     private static Setting<String> text(String name, String defaultText, String meaning) {

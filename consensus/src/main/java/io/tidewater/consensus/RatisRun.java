@@ -221,14 +221,15 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     private List<String> problems(boolean hasLeader) {
         if (admission.floor() == null) {
-            return List.of(("cannot tell whether its disk is current until %s answer(s); start them, or if they are"
-                            + " lost for good, start this node with --accept-data-loss")
-                    .formatted(String.join(", ", admission.silent())));
+            return List.of(
+                    ("It cannot tell whether its disk is current without a leader, or else %s. Start them, or if they are"
+                                    + " lost for good, start this node with --accept-data-loss.")
+                            .formatted(String.join(", ", admission.silent())));
         }
         if (!hasLeader) {
-            return List.of("has no leader: a majority of its group is down, cut off or electing");
+            return List.of("It has no leader: a majority of its group is down, cut off or electing.");
         }
-        return hasCaughtUp() ? List.of() : List.of("is catching up with its group's leader");
+        return hasCaughtUp() ? List.of() : List.of("It is catching up with its group's leader.");
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class Replica implements AutoCloseable {
     private final ScheduledExecutorService chores;
     private volatile @Nullable RatisRun run;
     private volatile boolean acceptsLoss;
-    private volatile String stopCause = "is starting";
+    private volatile String stopCause = "It is starting.";
     private volatile @Nullable String snapshotProblem;
     private long stoppedAt;
 
@@ -71,7 +71,7 @@ public final class Replica implements AutoCloseable {
      */
     public Optional<Entry> read(long fromIndex) throws IOException {
         return current()
-                .orElseThrow(() -> new IOException("The replica " + stopCause))
+                .orElseThrow(() -> new IOException("The log cannot be read. " + stopCause))
                 .read(fromIndex);
     }
 
@@ -134,7 +134,7 @@ public final class Replica implements AutoCloseable {
             }
         } catch (IOException | RuntimeException e) {
             LOG.error("The replica stopped and will restart", e);
-            stopCause = "is restarting after a failure: " + reason(e);
+            stopCause = "Its log is restarting after a failure: " + reason(e);
             stop(e);
             stoppedAt = System.nanoTime();
         }
@@ -163,7 +163,7 @@ public final class Replica implements AutoCloseable {
             }
             snapshotProblem = null;
         } catch (IOException | RuntimeException e) {
-            snapshotProblem = "cannot write a snapshot, so its log grows: " + reason(e);
+            snapshotProblem = "It cannot write a snapshot, so its log grows: " + reason(e);
         }
     }
 
@@ -185,7 +185,7 @@ public final class Replica implements AutoCloseable {
     @Override
     public void close() {
         chores.close();
-        stopCause = "is closed";
+        stopCause = "It has stopped.";
         stop(null);
         peers.close();
     }

@@ -1,0 +1,69 @@
+package io.tidewater.store;
+
+import io.tidewater.base.UserError;
+import java.time.Duration;
+import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.BlockingArrayQueue;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** Sets up Jetty. Each port has threads of its own, so that clients cannot starve the copies that they wait for. */
+final class Http {
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int MAX_THREADS = 1024;
+    private static final int MAX_QUEUED = 8192;
+    private static final Duration IDLE = Duration.ofMinutes(2);
+
+    private Http() {}
+
+    static Server serve(String name, String host, int port, Handler handler) {
+        var server = new Server(threads(name));
+        var configuration = new HttpConfiguration();
+        configuration.setSendServerVersion(false);
+        configuration.setUriCompliance(UriCompliance.UNSAFE); // A key is any text, and never becomes a file's name.
+        configuration.setRequestHeaderSize(16 << 10);
+        configuration.setHeaderCacheCaseSensitive(true); // Signatures cover header values exactly as they were sent.
+        configuration.setInputBufferSize(BUFFER_BYTES);
+        var connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(configuration));
+        connector.setHost(host);
+        connector.setPort(port);
+        connector.setIdleTimeout(IDLE.toMillis());
+        connector.setAcceptQueueSize(MAX_THREADS);
+        server.addConnector(connector);
+        server.setHandler(handler);
+        try {
+            server.start();
+        } catch (Exception e) {
+            LifeCycle.stop(server);
+            throw new UserError("Cannot listen on %s:%d: %s".formatted(host, port, e.getMessage()), e);
+        }
+        return server;
+    }
+
+    static HttpClient client() {
+        var client = new HttpClient();
+        client.setExecutor(threads("peer-client"));
+        client.setConnectTimeout(Duration.ofSeconds(2).toMillis());
+        client.setIdleTimeout(IDLE.dividedBy(2).toMillis());
+        client.setResponseBufferSize(BUFFER_BYTES);
+        client.setMaxConnectionsPerDestination(256);
+        client.setFollowRedirects(false);
+        LifeCycle.start(client);
+        return client;
+    }
+
+    /** Platform threads, because requests block on the disk. */
+    private static QueuedThreadPool threads(String name) {
+        var threads = new QueuedThreadPool(MAX_THREADS, 4, new BlockingArrayQueue<>(MAX_QUEUED));
+        threads.setName(name);
+        threads.setDaemon(true);
+        threads.setStopTimeout(Duration.ofSeconds(1).toMillis());
+        return threads;
+    }
+}

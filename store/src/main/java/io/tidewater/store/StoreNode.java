@@ -1,0 +1,170 @@
+package io.tidewater.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.S3Location;
+import io.tidewater.store.blob.BlobHandler;
+import io.tidewater.store.blob.Copies;
+import io.tidewater.store.blob.Disk;
+import io.tidewater.store.blob.Peers;
+import io.tidewater.store.blob.Upkeep;
+import io.tidewater.store.namespace.Command;
+import io.tidewater.store.namespace.Member;
+import io.tidewater.store.namespace.Membership;
+import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.store.s3.Bucket;
+import io.tidewater.store.s3.S3Handler;
+import io.tidewater.store.s3.Signatures;
+import io.tidewater.store.s3.Weather;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** One node of the built-in store. Every node serves S3 and holds bytes; the voters also replicate the namespace. */
+public final class StoreNode implements Node {
+    private static final Duration HEARTBEAT = Duration.ofMillis(500);
+
+    private final NodeSpec self;
+    private final int requiredCopies;
+    private final Closer resources;
+    private final @Nullable Voter voter;
+    private final NamespaceClient namespace;
+    private final Disk disk;
+    private final Peers peers;
+    private final Upkeep upkeep;
+    private final S3Handler s3;
+    private final Chore heartbeat;
+    private boolean joined;
+
+    private StoreNode(NodeContext context, Closer resources) throws IOException {
+        ClusterConfig config = context.config();
+        this.self = context.self();
+        this.resources = resources;
+        this.requiredCopies = Math.min(2, config.nodes(Role.STORE).size());
+        this.voter = NamespaceClient.voters(config).contains(self) ? new Voter(context) : null;
+        if (voter != null) {
+            resources.register(voter::close);
+            resources.register(new Chore("lead", HEARTBEAT, voter::leadIfLeader));
+        }
+        this.namespace = new NamespaceClient(config);
+        resources.register(namespace::close);
+        this.disk = new Disk(self.dataDir(), context.get(Settings.STORE_DISK_RESERVE));
+
+        ExecutorService diskThreads = Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("disk-", 0).factory());
+        resources.register(diskThreads::close);
+        String token = peerToken(config);
+        HttpClient client = stopLater(Http.client());
+        this.peers = new Peers(client, "http", token);
+        var copies = new Copies(self.name(), disk, peers, diskThreads, requiredCopies);
+        this.upkeep = new Upkeep(
+                self.name(), disk, copies, peers, namespace, diskThreads, context.get(Settings.STORE_SCRUB_INTERVAL));
+        var bucket = new Bucket(S3Location.of(config).bucket(), namespace, copies, peers, context.environment());
+        this.s3 = new S3Handler(signatures(context), bucket, new Weather(context));
+
+        stopLater(Http.serve("blobs", self.host(), self.extraPort(), new BlobHandler(disk, token)));
+        stopLater(Http.serve("s3", self.host(), self.port(), s3));
+        this.heartbeat = resources.register(new Chore("heartbeat", HEARTBEAT, this::beat));
+        resources.register(new Chore("upkeep", Upkeep.PERIOD, upkeep::step));
+    }
+
+    public static Node start(NodeContext context) {
+        Closer resources = Closer.create();
+        try {
+            return new StoreNode(context, resources);
+        } catch (IOException e) {
+            close(resources);
+            throw new UserError("%s cannot start: %s".formatted(context.self().name(), e.getMessage()), e);
+        } catch (RuntimeException e) {
+            close(resources);
+            throw e;
+        }
+    }
+
+    private static Signatures signatures(NodeContext context) {
+        ClusterConfig config = context.config();
+        return new Signatures(
+                Map.of(
+                        config.secret(Secret.STORE_ACCESS_KEY),
+                        new Signatures.Credential(config.secret(Secret.STORE_SECRET_KEY), true),
+                        config.secret(Secret.STORE_READER_ACCESS_KEY),
+                        new Signatures.Credential(config.secret(Secret.STORE_READER_SECRET_KEY), false)),
+                context.environment()::now);
+    }
+
+    private static String peerToken(ClusterConfig config) {
+        return "Bearer "
+                + Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
+                        .hashString("store bytes", UTF_8);
+    }
+
+    private <T extends LifeCycle> T stopLater(T component) {
+        resources.register(() -> LifeCycle.stop(component));
+        return component;
+    }
+
+    /** Joins at each start, and again after being given up for absent. A node that was removed stays out. */
+    private void beat() throws IOException {
+        boolean absent = peers.membership()
+                .member(self.name())
+                .filter(member -> member.state() == Member.State.ABSENT)
+                .isPresent();
+        if (!joined || absent) {
+            joined = namespace
+                    .submit(new Command.Join(self.name(), self.host(), self.extraPort()))
+                    .isDone();
+        }
+        peers.update(namespace.heartbeat(self.name()));
+    }
+
+    @Override
+    public NodeReport report() {
+        NodeReport vote = voter == null ? new NodeReport(true, false, List.of(), Map.of()) : voter.report();
+        List<String> problems = new ArrayList<>(vote.problems());
+        Membership membership = peers.membership();
+        boolean connected =
+                heartbeat.failure().isEmpty() && membership.members().size() >= requiredCopies;
+        if (vote.serving()) {
+            heartbeat.failure().ifPresent(cause -> problems.add("It cannot reach the namespace. " + cause));
+        }
+        disk.problem().ifPresent(problems::add);
+        Map<String, Number> gauges = new HashMap<>(vote.gauges());
+        gauges.put("store_requests_total", s3.requests());
+        gauges.put("store_unavailable_total", s3.unavailable());
+        gauges.put("store_repairs_total", upkeep.repairs());
+        return new NodeReport(vote.serving() && connected && upkeep.hasAudited(), vote.leader(), problems, gauges);
+    }
+
+    @Override
+    public void close() {
+        close(resources);
+    }
+
+    private static void close(Closer resources) {
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

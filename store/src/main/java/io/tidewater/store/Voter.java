@@ -1,0 +1,70 @@
+package io.tidewater.store;
+
+import io.tidewater.base.Gauges;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Settings;
+import io.tidewater.consensus.GroupConfig;
+import io.tidewater.consensus.Replica;
+import io.tidewater.consensus.ReplicaStatus;
+import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.store.namespace.NamespaceMachine;
+import io.tidewater.store.namespace.Query;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The part of a store node that replicates the namespace. */
+final class Voter implements AutoCloseable {
+    private static final int MAX_ENTRY_BYTES = 1 << 20;
+    private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
+
+    private final NamespaceMachine machine = new NamespaceMachine();
+    private final Replica replica;
+    private final Duration repairAfter;
+
+    Voter(NodeContext context) throws IOException {
+        repairAfter = context.get(Settings.STORE_REPAIR_AFTER);
+        replica = Replica.start(
+                GroupConfig.of(
+                        context, NamespaceClient.voters(context.config()), MAX_ENTRY_BYTES, SNAPSHOT_EVERY_BYTES),
+                machine);
+    }
+
+    void leadIfLeader() {
+        replica.leadership().ifPresent(leadership -> machine.lead(leadership, repairAfter));
+    }
+
+    NodeReport report() {
+        ReplicaStatus status = replica.status();
+        List<String> problems = new ArrayList<>(status.problems());
+        if (!status.leading()) {
+            return new NodeReport(problems.isEmpty(), false, problems, Map.of("store_term", status.term()));
+        }
+        Query.Summary summary = machine.summary();
+        if (summary.unreadable() > 0) {
+            problems.add("%d objects have no copy on a node that is up. Start the store nodes that are down."
+                    .formatted(summary.unreadable()));
+        }
+        return new NodeReport(
+                status.problems().isEmpty(),
+                true,
+                problems,
+                Map.of(
+                        Gauges.STORE_OBJECTS,
+                        summary.objects(),
+                        Gauges.STORE_BYTES,
+                        summary.bytes(),
+                        "store_copies_to_move",
+                        summary.moves(),
+                        "store_term",
+                        status.term()));
+    }
+
+    @Override
+    public void close() {
+        replica.close();
+    }
+}

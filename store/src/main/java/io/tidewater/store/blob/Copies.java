@@ -1,0 +1,145 @@
+package io.tidewater.store.blob;
+
+import io.tidewater.store.namespace.BlobId;
+import io.tidewater.store.namespace.Membership;
+import io.tidewater.store.namespace.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes an object's bytes to several nodes, and reads them from whichever has them. No one node can stall it. */
+public final class Copies {
+    private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+    private static final Duration WRITE_PATIENCE = Duration.ofMillis(700);
+    private static final Duration READ_PATIENCE = Duration.ofMillis(300);
+    /** Waiting this long for the last copy saves repairing it. */
+    private static final Duration LAST_COPY_GRACE = Duration.ofMillis(30);
+
+    private static final int REMOTE_PIECE_BYTES = 1 << 20;
+
+    private final String self;
+    private final Disk disk;
+    private final Peers peers;
+    private final Executor diskThreads;
+    private final int requiredCopies;
+
+    public Copies(String self, Disk disk, Peers peers, Executor diskThreads, int requiredCopies) {
+        this.self = self;
+        this.disk = disk;
+        this.peers = peers;
+        this.diskThreads = diskThreads;
+        this.requiredCopies = requiredCopies;
+    }
+
+    /**
+     * Returns the nodes that have synced the bytes. They pass through a local file, which bounds memory and lets each
+     * node take them at its own pace.
+     */
+    public List<String> write(BlobId id, long size, ByteSource bytes) throws IOException {
+        Disk.Draft draft = disk.draft(id, size, bytes);
+        List<String> nodes = wellFirst(peers.membership().ranking(id));
+        var attempts = new Attempts<>(nodes, node -> store(node, draft));
+        try {
+            nodes.stream().limit(Membership.COPIES).filter(peers::looksWell).forEach(_ -> attempts.startNext());
+            if (!attempts.await(requiredCopies, WRITE_PATIENCE)) {
+                throw new IOException("Cannot store %d copies: %s".formatted(requiredCopies, attempts.failures()));
+            }
+            attempts.linger(LAST_COPY_GRACE);
+            return List.copyOf(attempts.successes().keySet());
+        } finally {
+            var _ = attempts.allFinished().whenCompleteAsync((_, _) -> remove(draft), diskThreads);
+        }
+    }
+
+    private CompletableFuture<Void> store(String node, Disk.Draft draft) {
+        if (!node.equals(self)) {
+            return peers.store(node, draft.blob(), draft.file());
+        }
+        var kept = new CompletableFuture<Void>();
+        diskThreads.execute(() -> {
+            try {
+                disk.keep(draft);
+                kept.complete(null);
+            } catch (IOException | RuntimeException e) {
+                kept.completeExceptionally(e);
+            }
+        });
+        return kept;
+    }
+
+    private static void remove(Disk.Draft draft) {
+        try {
+            draft.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot remove {}; the next start will", draft.file(), e);
+        }
+    }
+
+    /** Sends a range. Each piece comes from the local copy if that is sound there, and else from another holder. */
+    public void read(StoredObject object, long from, long to, ByteSink sink) throws IOException {
+        try (BlobReader local = openLocal(object)) {
+            for (long at = from; at < to; ) {
+                ByteBuffer piece = local == null ? null : readLocal(object, local, at, to);
+                if (piece == null) {
+                    piece = readRemote(object, at, Math.min(to, at + REMOTE_PIECE_BYTES));
+                }
+                at += piece.remaining();
+                sink.write(piece);
+            }
+        }
+    }
+
+    private @Nullable BlobReader openLocal(StoredObject object) {
+        boolean listed = object.holders().contains(self);
+        try {
+            return listed || disk.hasFile(object.blob()) ? disk.open(Blob.of(object)) : null;
+        } catch (IOException _) {
+            disk.suspect(object.blob());
+            return null;
+        }
+    }
+
+    private @Nullable ByteBuffer readLocal(StoredObject object, BlobReader local, long from, long to) {
+        try {
+            return local.read(from, to);
+        } catch (IOException e) {
+            LOG.warn("Reading {} from another node: {}", object.key(), e.getMessage());
+            disk.suspect(object.blob());
+            return null;
+        }
+    }
+
+    private ByteBuffer readRemote(StoredObject object, long from, long to) throws IOException {
+        List<String> holders = new ArrayList<>(object.holders());
+        holders.remove(self);
+        Collections.shuffle(holders);
+        var attempts = new Attempts<>(wellFirst(holders), node -> peers.read(node, Blob.of(object), from, to));
+        if (!attempts.await(1, READ_PATIENCE)) {
+            throw new IOException("No copy of %s can be read: %s".formatted(object.key(), attempts.failures()));
+        }
+        return attempts.successes().values().iterator().next();
+    }
+
+    /** Frees the space of bytes that the namespace has dropped for good. */
+    public void discard(StoredObject object) {
+        for (String node : object.holders()) {
+            peers.discard(node, Blob.of(object));
+        }
+    }
+
+    private List<String> wellFirst(List<String> nodes) {
+        List<String> ordered = new ArrayList<>(nodes.size());
+        List<String> unwell = new ArrayList<>();
+        nodes.forEach(node -> (peers.looksWell(node) ? ordered : unwell).add(node));
+        ordered.addAll(unwell);
+        return ordered;
+    }
+}

@@ -1,0 +1,209 @@
+package io.tidewater.store.blob;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tidewater.base.DurableFiles;
+import io.tidewater.store.namespace.BlobId;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** This node's copies: one file for each blob, spread over {@link #SHARDS} directories. */
+public final class Disk {
+    static final int SHARDS = 64;
+
+    private static final int MAX_SUSPECTS = 1000;
+
+    /** A complete file that is not yet a copy. Closing it removes it. */
+    record Draft(Blob blob, Path file) implements AutoCloseable {
+        @Override
+        public void close() throws IOException {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private final Path blobs;
+    private final Path drafts;
+    private final FileStore volume;
+    private final long reserveBytes;
+    private final AtomicLong draftNumber = new AtomicLong();
+    private final Set<BlobId> suspects = ConcurrentHashMap.newKeySet();
+
+    /** @param reserveBytes left free, so that a full disk can still log the deletes that relieve it */
+    public Disk(Path directory, long reserveBytes) throws IOException {
+        this.blobs = Files.createDirectories(directory.resolve("blobs"));
+        this.drafts = Files.createDirectories(directory.resolve("drafts"));
+        this.volume = Files.getFileStore(blobs);
+        this.reserveBytes = reserveBytes;
+        for (Path leftover : children(drafts)) {
+            Files.delete(leftover);
+        }
+        for (int shard = 0; shard < SHARDS; shard++) {
+            Files.createDirectories(shard(shard));
+        }
+        DurableFiles.sync(blobs);
+        DurableFiles.sync(directory);
+    }
+
+    /** Why no more objects fit, if none do. */
+    public Optional<String> problem() {
+        try {
+            requireRoom(0);
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Writes an object's bytes and their checksums. */
+    Draft draft(BlobId id, long size, ByteSource bytes) throws IOException {
+        return draft(new Blob(id, size), file -> {
+            var writer = new BlobWriter(id, file);
+            bytes.sendTo(writer);
+            if (writer.finish().size() != size) {
+                throw new IOException("%s is not %d bytes long".formatted(id, size));
+            }
+        });
+    }
+
+    /** Keeps another node's file, if its checksums pass here. */
+    void receive(Blob blob, ByteSource fileBytes) throws IOException {
+        try (Draft draft = draft(blob, file -> fileBytes.sendTo(piece -> BlobWriter.writeFully(file, piece)))) {
+            verify(draft.file(), blob);
+            keep(draft);
+        }
+    }
+
+    private interface Filler {
+        void fill(FileChannel file) throws IOException;
+    }
+
+    private Draft draft(Blob blob, Filler filler) throws IOException {
+        requireRoom(blob.fileBytes());
+        var draft = new Draft(blob, newDraftPath());
+        try (FileChannel file = FileChannel.open(draft.file(), CREATE_NEW, WRITE)) {
+            filler.fill(file);
+            return draft;
+        } catch (IOException | RuntimeException e) {
+            draft.close();
+            throw e;
+        }
+    }
+
+    /** Makes the draft a synced copy, in place of any damaged one. The draft stays readable. */
+    void keep(Draft draft) throws IOException {
+        DurableFiles.sync(draft.file()); // First, or a crash could replace a sound copy with an empty file.
+        Path link = Files.createLink(newDraftPath(), draft.file());
+        Files.move(link, path(draft.blob().id()), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(shard(draft.blob().id()));
+    }
+
+    /** Checks every block of a copy and syncs it, after which it may be counted. */
+    boolean vouchFor(Blob blob) {
+        try {
+            verify(path(blob.id()), blob);
+            DurableFiles.sync(path(blob.id()));
+            DurableFiles.sync(shard(blob.id()));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    boolean hasFileOfRightSize(Blob blob) {
+        try {
+            return Files.size(path(blob.id())) == blob.fileBytes();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    boolean hasFile(BlobId id) {
+        return Files.exists(path(id));
+    }
+
+    BlobReader open(Blob blob) throws IOException {
+        return new BlobReader(path(blob.id()), blob);
+    }
+
+    void delete(BlobId id) throws IOException {
+        Files.deleteIfExists(path(id));
+    }
+
+    /** Notes a copy that could not be read. Past the bound, scrubbing finds it later. */
+    void suspect(BlobId id) {
+        if (suspects.size() < MAX_SUSPECTS) {
+            suspects.add(id);
+        }
+    }
+
+    List<BlobId> takeSuspects() {
+        List<BlobId> taken = List.copyOf(suspects);
+        taken.forEach(suspects::remove);
+        return taken;
+    }
+
+    List<BlobId> list(int shard) throws IOException {
+        List<BlobId> ids = new ArrayList<>();
+        for (Path file : children(shard(shard))) {
+            try {
+                ids.add(BlobId.parse(file.getFileName().toString()));
+            } catch (IllegalArgumentException _) {
+                // Somebody else's file is not ours to judge.
+            }
+        }
+        return ids;
+    }
+
+    private static void verify(Path file, Blob blob) throws IOException {
+        if (Files.size(file) != blob.fileBytes()) {
+            throw new IOException("The file of %s has the wrong length".formatted(blob.id()));
+        }
+        try (var reader = new BlobReader(file, blob)) {
+            reader.send(0, blob.size(), _ -> {});
+        }
+    }
+
+    private void requireRoom(long bytes) throws IOException {
+        long free = volume.getUsableSpace();
+        if (free - bytes < reserveBytes) {
+            throw new IOException(
+                    "Its disk is full (%d MB free, and store.disk_reserve is %d MB). Free space or add nodes."
+                            .formatted(free >> 20, reserveBytes >> 20));
+        }
+    }
+
+    private Path newDraftPath() {
+        return drafts.resolve(Long.toString(draftNumber.incrementAndGet()));
+    }
+
+    private Path path(BlobId id) {
+        return shard(id).resolve(id.toString());
+    }
+
+    private Path shard(BlobId id) {
+        return shard(Math.floorMod(id.random().getMostSignificantBits(), SHARDS));
+    }
+
+    private Path shard(int number) {
+        return blobs.resolve(HexFormat.of().toHexDigits((byte) number));
+    }
+
+    private static List<Path> children(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
+        }
+    }
+}

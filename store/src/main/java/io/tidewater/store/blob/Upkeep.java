@@ -1,0 +1,164 @@
+package io.tidewater.store.blob;
+
+import com.google.common.collect.Lists;
+import io.tidewater.store.namespace.BlobId;
+import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.store.namespace.Placement;
+import io.tidewater.store.namespace.Query;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the copies on this node that need {@link Repair}, and the files that can go. One thread calls it. */
+public final class Upkeep {
+    /** How often {@link #step} should run. */
+    public static final Duration PERIOD = Duration.ofSeconds(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+    private static final int PAGE = 1000;
+    private static final int MOVES_PAGE = 64;
+    /** Enough to overlap syncs and round trips, and few enough to leave the disk to clients. */
+    private static final int PARALLEL_REPAIRS = 4;
+
+    private final String self;
+    private final Disk disk;
+    private final NamespaceClient namespace;
+    private final Repair repair;
+    private final Executor threads;
+    private final Duration scrubInterval;
+    private final LongAdder repairs = new LongAdder();
+    private volatile boolean audited;
+    private int nextShard;
+    /** Starts anywhere, so that frequent restarts do not always scrub the same copies. */
+    private BlobId scrubbedThrough = new BlobId(UUID.randomUUID(), 0);
+
+    private double scrubCredit;
+    private int holdings;
+
+    public Upkeep(
+            String self,
+            Disk disk,
+            Copies copies,
+            Peers peers,
+            NamespaceClient namespace,
+            Executor threads,
+            Duration scrubInterval) {
+        this.self = self;
+        this.disk = disk;
+        this.namespace = namespace;
+        this.repair = new Repair(self, disk, copies, peers, namespace);
+        this.threads = threads;
+        this.scrubInterval = scrubInterval;
+    }
+
+    /** Whether this node has compared its disk with the namespace since it started. */
+    public boolean hasAudited() {
+        return audited;
+    }
+
+    public long repairs() {
+        return repairs.sum();
+    }
+
+    public void step() throws IOException {
+        if (!audited) {
+            audit();
+        }
+        List<BlobId> suspects = disk.takeSuspects();
+        if (!suspects.isEmpty()) {
+            reconcile(namespace.inspect(suspects, null).live());
+        }
+        move();
+        sweep(nextShard);
+        nextShard = (nextShard + 1) % Disk.SHARDS;
+        scrub();
+    }
+
+    /** The disk may be old or empty, so it may lack what the namespace lists, and hold what it does not. */
+    private void audit() throws IOException {
+        boolean complete = true;
+        List<Placement> page = namespace.holdings(self, BlobId.FIRST, PAGE).placements();
+        while (!page.isEmpty()) {
+            List<Placement> missing = page.stream()
+                    .filter(placement -> !disk.hasFileOfRightSize(Blob.of(placement.object())))
+                    .toList();
+            reconcile(missing);
+            // A listing that lost a race is still there, so only a pass that finds nothing missing is the last.
+            complete &= missing.stream()
+                    .allMatch(placement -> disk.hasFile(placement.object().blob()));
+            page = namespace.holdings(self, last(page), PAGE).placements();
+        }
+        for (int shard = 0; complete && shard < Disk.SHARDS; shard++) {
+            sweep(shard);
+        }
+        audited = complete;
+    }
+
+    private void move() throws IOException {
+        List<Placement> page = namespace.moves(self, BlobId.FIRST, MOVES_PAGE).placements();
+        while (!page.isEmpty()) {
+            reconcile(page);
+            page = namespace.moves(self, last(page), MOVES_PAGE).placements();
+        }
+    }
+
+    /** Only the namespace can say that a file is dead. Its age proves nothing. */
+    private void sweep(int shard) throws IOException {
+        for (List<BlobId> files : Lists.partition(disk.list(shard), PAGE)) {
+            Query.Inspection inspection = namespace.inspect(files, self);
+            for (BlobId dead : inspection.dead()) {
+                disk.delete(dead);
+            }
+            reconcile(inspection.live());
+        }
+    }
+
+    /** Reads every copy once in each interval, a little at each step. */
+    private void scrub() throws IOException {
+        scrubCredit = Math.min(PAGE, scrubCredit + (double) holdings * PERIOD.toMillis() / scrubInterval.toMillis());
+        int due = (int) scrubCredit;
+        Query.Page page = namespace.holdings(self, scrubbedThrough, due);
+        holdings = page.total();
+        scrubCredit -= page.placements().size();
+        if (due > 0) {
+            reconcile(page.placements().stream()
+                    .filter(placement -> !disk.vouchFor(Blob.of(placement.object())))
+                    .toList());
+            scrubbedThrough = page.placements().size() < due ? BlobId.FIRST : last(page.placements());
+        }
+    }
+
+    private void reconcile(List<Placement> placements) {
+        var next = new AtomicInteger();
+        Runnable worker = () -> {
+            for (int i = next.getAndIncrement(); i < placements.size(); i = next.getAndIncrement()) {
+                reconcile(placements.get(i));
+            }
+        };
+        CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(worker, threads))
+                        .limit(Math.min(PARALLEL_REPAIRS, placements.size()))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    private void reconcile(Placement placement) {
+        try {
+            repair.reconcile(placement);
+            repairs.increment();
+        } catch (IOException e) {
+            LOG.debug("Will try {} again: {}", placement.object().key(), e.getMessage());
+        }
+    }
+
+    private static BlobId last(List<Placement> page) {
+        return page.getLast().object().blob();
+    }
+}

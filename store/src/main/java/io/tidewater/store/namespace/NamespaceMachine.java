@@ -1,0 +1,128 @@
+package io.tidewater.store.namespace;
+
+import io.tidewater.base.Json;
+import io.tidewater.consensus.DamagedSnapshotException;
+import io.tidewater.consensus.Entry;
+import io.tidewater.consensus.Leadership;
+import io.tidewater.consensus.StateMachine;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the {@link Namespace} on a voter, and while it leads, does the two chores that need a clock. */
+public final class NamespaceMachine implements StateMachine {
+    private static final Duration GENERATION = Duration.ofMinutes(1);
+    private static final String SNAPSHOT_FILE = "namespace-1.json.gz";
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    private record Snapshot(long index, Namespace.Image image) {}
+
+    private final Map<String, Long> heardAt = new HashMap<>();
+    private Namespace namespace = new Namespace(Namespace.Image.EMPTY);
+    private long index;
+    private long generationStartedAt = System.nanoTime();
+
+    @Override
+    public synchronized long restore(@Nullable Path directory) throws IOException {
+        Snapshot snapshot = directory == null ? new Snapshot(0, Namespace.Image.EMPTY) : read(directory);
+        namespace = new Namespace(snapshot.image());
+        index = snapshot.index();
+        return index;
+    }
+
+    /** Reads to the end before parsing, because gzip's checksum comes last. */
+    private static Snapshot read(Path directory) throws IOException {
+        byte[] json;
+        try (InputStream file = Files.newInputStream(directory.resolve(SNAPSHOT_FILE))) {
+            try (var input = new GZIPInputStream(file, BUFFER_BYTES)) {
+                json = input.readAllBytes();
+            } catch (IOException e) {
+                throw new DamagedSnapshotException("The namespace's snapshot is damaged", e);
+            }
+        }
+        return Json.parse(json, Snapshot.class);
+    }
+
+    @Override
+    public void writeSnapshot(Path directory) throws IOException {
+        Snapshot snapshot;
+        synchronized (this) {
+            snapshot = new Snapshot(index, namespace.image());
+        }
+        Path file = Files.createDirectory(directory).resolve(SNAPSHOT_FILE);
+        try (var output = new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
+            Json.MAPPER.writeValue(output, snapshot);
+        }
+    }
+
+    @Override
+    public byte[] apply(Entry entry) {
+        byte[] json = new byte[entry.data().remaining()];
+        entry.data().get(json);
+        Command command = Codec.decode(json, Command.class);
+        synchronized (this) {
+            index = entry.index();
+            if (command instanceof Command.Join join) {
+                heardAt.remove(join.node());
+            } else if (command instanceof Command.StartGeneration) {
+                generationStartedAt = System.nanoTime();
+            }
+            return Codec.encode(namespace.apply(command));
+        }
+    }
+
+    @Override
+    public byte[] query(byte[] request) {
+        Query query = Codec.decode(request, Query.class);
+        Object answer;
+        synchronized (this) {
+            if (query instanceof Query.Heartbeat(String node)) {
+                heardAt.put(node, System.nanoTime());
+            }
+            answer = namespace.answer(query);
+        }
+        return Codec.encode(answer);
+    }
+
+    @Override
+    public synchronized void leadershipStarted(Leadership leadership) {
+        heardAt.clear();
+    }
+
+    /** This voter's own view, which may be behind. */
+    public synchronized Query.Summary summary() {
+        return namespace.summary();
+    }
+
+    /** Closes old generations, and gives up on nodes that have been silent for too long. */
+    public void lead(Leadership leadership, Duration patience) {
+        for (Command command : dueCommands(patience)) {
+            var _ = leadership.append(ByteBuffer.wrap(Codec.encode(command)));
+        }
+    }
+
+    private synchronized List<Command> dueCommands(Duration patience) {
+        long now = System.nanoTime();
+        List<Command> due = new ArrayList<>();
+        if (now - generationStartedAt > GENERATION.toNanos()) {
+            due.add(new Command.StartGeneration(namespace.membership().generation() + 1));
+        }
+        for (Member member : namespace.membership().members()) {
+            long silence = now - heardAt.computeIfAbsent(member.name(), _ -> now);
+            if (member.state() == Member.State.ACTIVE && silence > patience.toNanos()) {
+                due.add(new Command.MarkAbsent(member.name()));
+            }
+        }
+        return due;
+    }
+}

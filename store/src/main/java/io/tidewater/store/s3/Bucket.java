@@ -1,0 +1,68 @@
+package io.tidewater.store.s3;
+
+import io.tidewater.base.Environment;
+import io.tidewater.store.blob.ByteSink;
+import io.tidewater.store.blob.ByteSource;
+import io.tidewater.store.blob.Copies;
+import io.tidewater.store.blob.Peers;
+import io.tidewater.store.namespace.BlobId;
+import io.tidewater.store.namespace.Command;
+import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.store.namespace.Outcome;
+import io.tidewater.store.namespace.Query;
+import io.tidewater.store.namespace.StoredObject;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The store's one bucket: names from the namespace, joined to bytes from the nodes. */
+public record Bucket(String name, NamespaceClient namespace, Copies copies, Peers peers, Environment environment) {
+    Optional<StoredObject> find(String key) throws IOException {
+        return namespace.lookup(key);
+    }
+
+    Query.Listing list(Query.ListKeys query) throws IOException {
+        return namespace.list(query);
+    }
+
+    void read(StoredObject object, ByteRange range, ByteSink sink) throws IOException {
+        copies.read(object, range.from(), range.to(), sink);
+    }
+
+    /** Syncs the bytes on enough nodes. Nobody sees them before {@link #publish}. */
+    StoredObject upload(String key, long size, ByteSource bytes, Supplier<String> md5) throws IOException {
+        var blob = new BlobId(environment.newId(), peers.membership().generation());
+        List<String> holders = copies.write(blob, size, bytes);
+        return new StoredObject(key, blob, size, md5.get(), environment.now().toEpochMilli(), holders, 0);
+    }
+
+    /** Returns false if the key had to be absent and was not. */
+    boolean publish(StoredObject upload, boolean ifAbsent) throws IOException {
+        Outcome outcome = submit(new Command.Put(upload, ifAbsent));
+        return switch (outcome.verdict()) {
+            case DONE -> true;
+            case REFUSED -> {
+                copies.discard(upload);
+                yield false;
+            }
+            case VOID -> throw new IOException("The upload took several minutes and has expired");
+        };
+    }
+
+    /** If another request replaces the object meanwhile, this one counts as having come just before it. */
+    void delete(String key) throws IOException {
+        Optional<StoredObject> object = find(key);
+        if (object.isPresent()) {
+            submit(new Command.Delete(key, object.get().blob()));
+        }
+    }
+
+    private Outcome submit(Command command) throws IOException {
+        Outcome outcome = namespace.submit(command);
+        if (outcome.removed() != null) {
+            copies.discard(outcome.removed());
+        }
+        return outcome;
+    }
+}
