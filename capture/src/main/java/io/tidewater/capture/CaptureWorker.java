@@ -8,6 +8,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Settings;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.state.AppliedReader;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -42,7 +43,14 @@ public final class CaptureWorker implements Node {
     private CaptureWorker(ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options) {
         Environment environment = Environment.onThreads(
                 task -> waiters.execute(() -> meter(task)), task -> encoders.execute(() -> meter(task)));
-        capture = new Capture(environment, store, mirror, source, options, () -> 0);
+        AppliedReader applied = new AppliedReader(environment, store, mirror);
+        capture = new Capture(
+                environment,
+                store,
+                mirror,
+                source,
+                options,
+                () -> applied.poll().totalRows());
         reader = named("capture-read-").newThread(this::run);
     }
 

@@ -1,0 +1,273 @@
+package io.tidewater.capture;
+
+import static io.tidewater.capture.PublishedLog.MIRROR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.FaultyStore.Fault;
+import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.SeededEnvironment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CaptureTest {
+    /** Batches of about a hundred rows. */
+    private static final CaptureOptions OPTIONS =
+            new CaptureOptions(Duration.ofMillis(250), Duration.ofSeconds(1), Duration.ofMillis(300), 8000, 24_000);
+
+    private static final TableSchema TABLE = RandomTraffic.table(1);
+
+    private final Environment environment = new SeededEnvironment(1);
+    private final MemoryStore store = new MemoryStore();
+    private final ScriptedSource source = new ScriptedSource(environment, "kestrel");
+    private final AtomicLong appliedRows = new AtomicLong();
+    private final Capture capture = capture(store, source);
+
+    static LongStream seeds() {
+        return LongStream.range(0, 40);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void publishesEveryCommitOnceThroughStoreFaultsAndCrashes(long seed) {
+        Random random = new Random(seed * 31);
+        FaultyStore faulty = new FaultyStore(store, FaultyStore.randomFaults(random, 0.25));
+        RandomTraffic traffic = new RandomTraffic(source, seed);
+        Capture current = capture(faulty, source);
+        for (int round = 0; round < 150; round++) {
+            traffic.run(random.nextInt(50));
+            current.step();
+            environment.sleep(Duration.ofMillis(random.nextInt(100)));
+            if (faulty.lateRequests() > 0 && random.nextInt(3) == 0) {
+                faulty.deliverLate(random.nextInt(faulty.lateRequests()));
+            }
+            current = random.nextInt(20) == 0 ? capture(faulty, source) : current;
+        }
+        traffic.commitAll();
+        run(current, Duration.ofSeconds(20));
+
+        assertThat(published().changes).isEqualTo(source.committed);
+        assertThat(List.of(published().head().serveThrough(), source.publishedPosition))
+                .containsOnly(source.position());
+    }
+
+    @Test
+    void onRealThreadsItWaitsOutAnUnreachableStoreAndSaysWhy() {
+        ScriptedSource threaded = new ScriptedSource(Environment.SYSTEM, "kestrel");
+        RandomTraffic traffic = new RandomTraffic(threaded, 1);
+        traffic.run(20_000);
+        traffic.commitAll();
+        FaultyStore faulty =
+                new FaultyStore(store, (_, key) -> key.startsWith(Metalog.OBJECT_PREFIX) ? Fault.REFUSED : Fault.NONE);
+        try (CaptureWorker worker = CaptureWorker.start(faulty, MIRROR, threaded, OPTIONS)) {
+            Eventually.until(
+                    "the stall is reported",
+                    () -> worker.report().problems().toString().contains("cannot upload"));
+            assertThat(threaded.unreadRecords()).as("log left with the source").isGreaterThan(15_000);
+            faulty.follow((_, _) -> Fault.NONE);
+            Eventually.until("all is published", () -> threaded.publishedPosition == threaded.position());
+            assertThat(worker.report().problems()).isEmpty();
+            assertThat(worker.report().gauge(Gauges.CAPTURE_CPU_SECONDS).orElseThrow())
+                    .isPositive();
+        }
+        assertThat(published().changes).isEqualTo(threaded.committed);
+    }
+
+    @Test
+    void aWorkerThatResumesAfterItsSuccessorPublishesNothing() {
+        FaultyStore faulty = new FaultyStore(store);
+        Capture stale = capture(faulty, source);
+        stale.step();
+        createTable(source);
+        insert(source, 2, 0, 10);
+        source.commit(2);
+        ScriptedSource successor = new ScriptedSource(environment, "kestrel");
+        createTable(successor);
+        insert(successor, 2, 0, 10);
+        successor.commit(2);
+        faulty.once(
+                Verb.CREATE,
+                "metalog/",
+                () -> {
+                    source.leads = false;
+                    run(capture(store, successor), Duration.ofSeconds(1));
+                },
+                Fault.NONE);
+
+        run(stale, Duration.ofSeconds(5));
+
+        assertThat(published().changes).isEqualTo(successor.committed);
+        assertThat(source.publishedPosition).isZero();
+        assertThat(stale.report().serving()).isFalse();
+    }
+
+    @Test
+    void anotherDatabaseIsRefusedWithoutFencingTheRightOne() {
+        createTable(source);
+        run(capture, Duration.ofSeconds(1));
+        List<String> before = store.keys();
+        Capture stranger = capture(store, new ScriptedSource(environment, "heron"));
+
+        run(stranger, Duration.ofSeconds(5));
+
+        assertThat(store.keys()).isEqualTo(before);
+        assertThat(stranger.report().problems()).singleElement().asString().contains("another database");
+    }
+
+    @Test
+    void onlyAQuorumLetsAnIdleSourceClaimToBeFresh() {
+        createTable(source);
+        run(capture, Duration.ofSeconds(10));
+        MetalogEntry idle = published().head();
+        assertThat(environment.now().toEpochMilli() - idle.served().freshAsOfMicros() / 1000)
+                .isBetween(0L, 1100L);
+        assertThat(store.keys()).hasSizeLessThan(15);
+
+        source.leads = false;
+        run(capture, Duration.ofSeconds(10));
+
+        assertThat(published().head()).isEqualTo(idle);
+        assertThat(capture.report().problems()).containsExactly(Capture.NO_QUORUM);
+    }
+
+    @Test
+    void smallCommitsPassAGiantTransactionThatIsUploadedWhileOpen() {
+        createTable(source);
+        insert(source, 2, 0, 2000);
+        insert(source, 3, 5000, 5001);
+        source.commit(3);
+        run(capture, Duration.ofSeconds(2));
+        assertThat(published().changes).hasSize(1);
+        assertThat(dataObjects()).hasSizeGreaterThan(10);
+
+        source.commit(2);
+        run(capture, Duration.ofSeconds(2));
+
+        assertThat(published().changes).isEqualTo(source.committed);
+        assertThat(published().entries.stream().flatMap(entry -> entry.objects().stream()))
+                .containsExactlyInAnyOrderElementsOf(dataObjects());
+    }
+
+    @Test
+    void theChunksOfRolledBackTransactionsAreVoided() {
+        createTable(source);
+        // None is large, but together they pass the bound on memory.
+        for (long transaction = 2; transaction < 20; transaction++) {
+            insert(source, transaction, 100 * transaction, 100 * transaction + 80);
+        }
+        LongStream.range(2, 20).forEach(transaction -> source.append(transaction, sink -> sink.abort(transaction)));
+        run(capture, Duration.ofSeconds(3));
+
+        assertThat(published().changes).isEmpty();
+        assertThat(published().entries.stream().flatMap(entry -> entry.voidedObjects().stream()))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(dataObjects());
+    }
+
+    @Test
+    void aThousandTablesShareOneObjectAndOneEntry() {
+        Capture roomy = new Capture(
+                environment, store, MIRROR, source, CaptureOptions.of(OPTIONS.interval(), 1L << 30), () -> 0);
+        run(roomy, Duration.ofMillis(10));
+        for (int id = 1; id <= 1000; id++) {
+            TableSchema table = RandomTraffic.table(id);
+            source.append(id, sink -> sink.defineTable(table.id(), table));
+            source.row(id, table, Operation.INSERT, new Value.OfLong(id), null);
+            source.commit(id);
+        }
+        run(roomy, Duration.ofSeconds(1));
+
+        assertThat(published().changes).isEqualTo(source.committed);
+        assertThat(dataObjects()).hasSize(1);
+    }
+
+    @Test
+    void schemaChangesKeepTheirOrderAndPositions() {
+        createTable(source);
+        source.append(2, sink -> sink.setCopying(2, 1, true));
+        source.append(3, sink -> sink.dropTable(3, 1));
+        source.commit(2);
+        source.commit(3);
+        run(capture, Duration.ofSeconds(1));
+
+        assertThat(published().entries.stream().flatMap(entry -> entry.schemaChanges().stream()))
+                .containsExactly(
+                        new SchemaChange.Define(1, TABLE),
+                        new SchemaChange.Copying(2, 1, true),
+                        new SchemaChange.Drop(3, 1));
+    }
+
+    @Test
+    void theSourceHearsHowManyRowsArePendingAlsoAfterARestart() {
+        createTable(source);
+        insert(source, 2, 0, 50);
+        source.commit(2);
+        run(capture, Duration.ofSeconds(1));
+        assertThat(source.pendingRows).isEqualTo(50);
+
+        appliedRows.set(20);
+        run(capture(store, source), Duration.ofSeconds(1));
+        assertThat(source.pendingRows).isEqualTo(30);
+    }
+
+    @Test
+    void aRowThatCannotBeStoredStallsCaptureAndIsNeverSkipped() {
+        createTable(source);
+        run(capture, Duration.ofSeconds(1));
+        source.row(2, TABLE, Operation.INSERT, null, null);
+        source.commit(2);
+        insert(source, 3, 0, 1);
+        source.commit(3);
+        run(capture, Duration.ofSeconds(5));
+
+        assertThat(published().head().through()).isEqualTo(1);
+        assertThat(capture.report().problems()).singleElement().asString().contains("key column holds NULL");
+    }
+
+    private static void createTable(ScriptedSource source) {
+        source.append(1, sink -> sink.defineTable(1, TABLE));
+        source.commit(1);
+    }
+
+    private static void insert(ScriptedSource source, long transaction, long fromKey, long toKey) {
+        LongStream.range(fromKey, toKey)
+                .forEach(key -> source.row(transaction, TABLE, Operation.INSERT, new Value.OfLong(key), null));
+    }
+
+    private Capture capture(ObjectStore through, ChangeSource from) {
+        return new Capture(environment, through, MIRROR, from, OPTIONS, appliedRows::get);
+    }
+
+    private void run(Capture worker, Duration simulatedTime) {
+        for (long end = environment.nanoTime() + simulatedTime.toNanos(); environment.nanoTime() < end; ) {
+            worker.step();
+        }
+    }
+
+    private PublishedLog published() {
+        return new PublishedLog(environment, store);
+    }
+
+    private List<String> dataObjects() {
+        return store.keys().stream()
+                .filter(key -> key.startsWith(Metalog.OBJECT_PREFIX))
+                .toList();
+    }
+}

@@ -1,0 +1,38 @@
+package io.tidewater.table.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import java.util.BitSet;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MaskTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 10, 300, 5000, 40_000})
+    void agreesWithABitSetAndSurvivesStorage(int runs) {
+        Random random = new Random(runs);
+        BitSet expected = new BitSet();
+        for (int run = 0; run < runs; run++) {
+            int start = run == 1 ? 0 : random.nextInt(300_000);
+            expected.set(start, start + random.nextInt(run == 5 ? 140_000 : 10));
+        }
+        Mask mask = Mask.of(expected.stream().toArray());
+        ByteOutput out = new ByteOutput();
+        mask.writeTo(out);
+        Mask stored = Mask.readFrom(new ByteInput("A mask", out.toByteArray()));
+        out.resize(0);
+        stored.writeTo(out);
+
+        assertThat(Mask.readFrom(new ByteInput("A mask", out.toByteArray()))).isEqualTo(mask);
+        assertThat(stored.count(60_001, 70_000))
+                .isEqualTo(expected.get(60_001, 70_000).cardinality());
+        assertThat(stored.visibleRows(60_001, 70_000))
+                .isEqualTo(IntStream.range(0, 9999)
+                        .filter(row -> !expected.get(60_001 + row))
+                        .toArray());
+    }
+}
