@@ -52,7 +52,7 @@ public final class Bits {
         return (size + Long.SIZE - 1) >>> 6;
     }
 
-    static long @Nullable [] take(long @Nullable [] words, int[] rows) {
+    public static long @Nullable [] take(long @Nullable [] words, int[] rows) {
         if (words == null) {
             return null;
         }

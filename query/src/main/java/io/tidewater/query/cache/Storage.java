@@ -1,0 +1,136 @@
+package io.tidewater.query.cache;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import io.tidewater.table.parquet.MissingFileException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The object store with a node's two caches in front of it. */
+public final class Storage {
+    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+    private static final int MAX_READ_AHEAD = 48;
+
+    /** About the 90th percentile of S3's GET, before the transfer. */
+    private static final Duration PATIENCE = Duration.ofMillis(80);
+
+    private static final Duration PATIENCE_PER_MIB = Duration.ofMillis(30);
+
+    private final ObjectStore store;
+    private final Environment environment;
+    private final BoundedCache memory;
+    private final BoundedCache disk;
+    private final @Nullable Path directory;
+    private final AtomicLong blocksWritten = new AtomicLong();
+    private final AtomicLong bytesFetched = new AtomicLong();
+    private final Semaphore readAhead = new Semaphore(MAX_READ_AHEAD);
+    private volatile @Nullable String diskProblem;
+
+    /** @param directory emptied now and then used for the disk cache; without one, its blocks are held in memory */
+    public Storage(
+            ObjectStore store, Environment environment, long memoryBytes, long diskBytes, @Nullable Path directory) {
+        this.store = store;
+        this.environment = environment;
+        this.memory = new BoundedCache(memoryBytes, environment);
+        this.disk = new BoundedCache(diskBytes, environment);
+        this.directory = directory;
+        if (directory != null) {
+            try {
+                Files.createDirectories(directory);
+                MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            } catch (IOException e) {
+                throw new UncheckedIOException("Cannot prepare the cache folder " + directory, e);
+            }
+        }
+    }
+
+    public Environment environment() {
+        return environment;
+    }
+
+    public BoundedCache memory() {
+        return memory;
+    }
+
+    public BoundedCache disk() {
+        return disk;
+    }
+
+    public long bytesFetched() {
+        return bytesFetched.get();
+    }
+
+    /** Why blocks cannot be cached on disk, if the last attempt failed. Reads go on without them. */
+    public Optional<String> diskProblem() {
+        return Optional.ofNullable(diskProblem);
+    }
+
+    /** Reads from the store itself, or throws {@link MissingFileException}. */
+    public byte[] fetch(String key, long offset, int length) {
+        Duration patience = PATIENCE.plus(PATIENCE_PER_MIB.multipliedBy(length >> 20));
+        byte[] bytes = Retries.call(
+                        environment, () -> environment.hedged(patience, () -> store.get(key, offset, length)))
+                .orElseThrow(() -> new MissingFileException(key));
+        bytesFetched.addAndGet(length);
+        return bytes;
+    }
+
+    /**
+     * Starts a load that nobody waits for yet, unless too many are running. Its failure is left for the reader that
+     * needs the bytes to meet.
+     */
+    public void readAhead(Runnable load) {
+        if (readAhead.tryAcquire()) {
+            environment.io().execute(() -> {
+                try {
+                    load.run();
+                } catch (RuntimeException e) {
+                    LOG.debug("Reading ahead failed", e);
+                } finally {
+                    readAhead.release();
+                }
+            });
+        }
+    }
+
+    /** A block for the disk cache. */
+    Block spill(byte[] bytes) {
+        if (directory == null) {
+            return new Block.InMemory(bytes);
+        }
+        try {
+            Block block = DiskBlock.write(directory.resolve(Long.toString(blocksWritten.incrementAndGet())), bytes);
+            diskProblem = null;
+            return block;
+        } catch (IOException e) {
+            diskProblem = "Cannot write to the cache in %s, so queries read from the store: %s."
+                    .formatted(directory, e.getMessage());
+            return new Unwritten();
+        }
+    }
+
+    /** Stands for a block that the disk refused, so that the next read tries again. */
+    private record Unwritten() implements Block {
+        @Override
+        public boolean copyTo(int from, byte[] target, int at, int length) {
+            return false;
+        }
+
+        @Override
+        public long retainedBytes() {
+            return 0;
+        }
+    }
+}

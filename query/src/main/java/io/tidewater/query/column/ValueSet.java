@@ -1,0 +1,40 @@
+package io.tidewater.query.column;
+
+import io.tidewater.table.filter.Filter.Bound;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The values that a condition on one column accepts, as sorted, disjoint intervals. It never holds null. */
+public sealed interface ValueSet permits LongSet, BytesSet {
+    /** A set with more single values than this is not looked up in an {@link EqualityIndex}. */
+    int MAX_INDEX_PROBES = 64;
+
+    static ValueSet range(ValueOrder order, @Nullable Bound lower, @Nullable Bound upper) {
+        return order.isLong() ? LongSet.range(order, lower, upper) : BytesSet.range(order, lower, upper);
+    }
+
+    static ValueSet of(ValueOrder order, List<Value> values) {
+        return order.isLong()
+                ? LongSet.of(
+                        order, values.stream().mapToLong(ValueOrder::number).toArray())
+                : BytesSet.of(order, values.stream().map(ValueOrder::bytes).toList());
+    }
+
+    /** The values in the vectors, without their nulls. */
+    static ValueSet ofVectors(ValueOrder order, List<ColumnVector> vectors) {
+        return order.isLong() ? LongSet.ofVectors(order, vectors) : BytesSet.ofVectors(order, vectors);
+    }
+
+    ValueSet complement();
+
+    /** How the set covers the values from {@code min} to {@code max}, both included. */
+    Verdict covers(Value min, Value max);
+
+    /** The hashes of the set's values, as {@link DecodedColumn#hashes} gives them, if it is a short list of values. */
+    int @Nullable [] hashes();
+
+    /** The number of values that the set was made from, or -1 if it is not a list. */
+    int listed();
+}

@@ -1,0 +1,127 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.query.cache.Storage;
+import io.tidewater.query.column.Verdict;
+import io.tidewater.query.view.Group;
+import io.tidewater.query.view.Part;
+import io.tidewater.query.view.Statistics;
+import io.tidewater.table.schema.Column;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out, each to one thread, the row groups that statistics cannot rule out. It opens files as it reaches them, so
+ * its memory does not grow with the table, and once it meets anything that is not cached it fetches ahead.
+ */
+final class GroupWalk {
+    private static final int PARTS_AHEAD = 16;
+    private static final int GROUPS_AHEAD = 48;
+    private static final int GROUPS_AHEAD_IN_LATER_PARTS = 4;
+
+    /** The part being handed out, by its index, and the groups of it that are left. */
+    private record Place(int part, List<Group> groups, AtomicInteger taken, AtomicInteger fetched) {
+        Place(int part, List<Group> groups) {
+            this(part, groups, new AtomicInteger(), new AtomicInteger());
+        }
+    }
+
+    private final List<Part> parts;
+    private final Supplier<Predicate> filter;
+    private final @Nullable Comparator<Statistics> order;
+    private final List<Column> columns;
+    private final Storage storage;
+    private final AtomicReference<Place> place = new AtomicReference<>(new Place(-1, List.of()));
+    private final AtomicInteger partsFetched = new AtomicInteger();
+
+    /**
+     * @param filter may grow stricter during the walk
+     * @param order of the groups within each part
+     * @param columns those to fetch ahead, the one that is read first in front
+     */
+    GroupWalk(
+            List<Part> parts,
+            Supplier<Predicate> filter,
+            @Nullable Comparator<Statistics> order,
+            List<Column> columns,
+            Storage storage) {
+        this.parts = parts;
+        this.filter = filter;
+        this.order = order;
+        this.columns = columns;
+        this.storage = storage;
+    }
+
+    @Nullable
+    Group next() {
+        while (true) {
+            Place current = Objects.requireNonNull(place.get());
+            int index = current.taken.getAndIncrement();
+            if (index < current.groups.size()) {
+                Group group = current.groups.get(index);
+                if (!columns.isEmpty() && columns.stream().noneMatch(group::isDecoded)) {
+                    fetchAhead(current, index);
+                }
+                return group;
+            }
+            int following = current.part + 1;
+            if (following == parts.size()) {
+                return null;
+            }
+            place.compareAndSet(current, new Place(following, open(following)));
+        }
+    }
+
+    private List<Group> open(int index) {
+        Part part = parts.get(index);
+        if (filter.get().verdict(part) == Verdict.NONE) {
+            return List.of();
+        }
+        if (!part.file().isOpen()) {
+            fetchPartsAfter(index);
+        }
+        return candidates(part);
+    }
+
+    private List<Group> candidates(Part part) {
+        Predicate predicate = filter.get();
+        List<Group> groups = new ArrayList<>();
+        for (Group group : part.groups()) {
+            if (predicate.verdict(group) != Verdict.NONE) {
+                groups.add(group);
+            }
+        }
+        if (order != null) {
+            groups.sort(order);
+        }
+        return groups;
+    }
+
+    private void fetchAhead(Place current, int index) {
+        int end = Math.min(current.groups.size(), index + GROUPS_AHEAD);
+        for (int i = Math.max(index + 1, current.fetched.getAndAccumulate(end, Math::max)); i < end; i++) {
+            columns.forEach(current.groups.get(i)::readAhead);
+        }
+        if (end == current.groups.size()) {
+            fetchPartsAfter(current.part);
+        }
+    }
+
+    private void fetchPartsAfter(int index) {
+        int end = Math.min(parts.size(), index + 1 + PARTS_AHEAD);
+        for (int i = Math.max(index + 1, partsFetched.getAndAccumulate(end, Math::max)); i < end; i++) {
+            Part part = parts.get(i);
+            if (filter.get().verdict(part) != Verdict.NONE
+                    && !part.file().bytes().missingBlocks().isEmpty()) {
+                storage.readAhead(() -> candidates(part).stream()
+                        .limit(GROUPS_AHEAD_IN_LATER_PARTS)
+                        .forEach(group -> columns.forEach(group::readAhead)));
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidewater.query.scan;
+
+import com.google.common.collect.Comparators;
+import io.tidewater.query.column.DecodedColumn;
+import io.tidewater.query.column.ValueOrder;
+import io.tidewater.query.column.ValueSet;
+import io.tidewater.query.view.Statistics;
+import io.tidewater.table.filter.Filter.Bound;
+import io.tidewater.table.filter.TopN;
+import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+
+/**
+ * The best rows so far of a top-N scan. Once there are N, the worst of them becomes one more filter, which rules out
+ * files and row groups like any other. The order of reading only decides how soon that happens.
+ */
+final class Leaders {
+    /** Beyond this, the query engine's own top-N does better. */
+    static final int MAX_LIMIT = 50_000;
+
+    private final TopN topN;
+    private final Column column;
+    private final Predicate filter;
+    private final ValueOrder order;
+
+    /** Best first; empty stands for null. */
+    private final Comparator<Optional<Value>> ranking;
+
+    private final PriorityQueue<Optional<Value>> worstFirst;
+    private final List<Hit> hits = new ArrayList<>();
+    private Predicate bounded;
+
+    Leaders(TopN topN, Column column, Predicate filter) {
+        this.topN = topN;
+        this.column = column;
+        this.filter = filter;
+        order = ValueOrder.of(column.type());
+        Comparator<Value> values = topN.descending() ? order.reversed() : order;
+        ranking = topN.nullsFirst() ? Comparators.emptiesFirst(values) : Comparators.emptiesLast(values);
+        worstFirst = new PriorityQueue<>(ranking.reversed());
+        bounded = filter;
+    }
+
+    /** The scan's filter, and the bound. */
+    Predicate filter() {
+        return bounded;
+    }
+
+    Comparator<Statistics> mostPromisingFirst() {
+        return Comparator.comparing(this::bestIn, ranking);
+    }
+
+    private Optional<Value> bestIn(Statistics rows) {
+        ColumnStats stats = rows.stats(column);
+        if (topN.nullsFirst() && stats.nullCount() > 0) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(topN.descending() ? stats.max() : stats.min());
+    }
+
+    void offer(Hit hit) {
+        DecodedColumn values = hit.group().column(column);
+        int[] rows = hit.rows();
+        for (int i = 0; i < rows.length; i++) {
+            // Values tend to rise with the key, and meeting the best first keeps the queue still.
+            Optional<Value> value =
+                    Optional.ofNullable(values.value(rows[topN.descending() ? rows.length - 1 - i : i]));
+            if (worstFirst.size() < topN.limit()) {
+                worstFirst.add(value);
+            } else if (ranking.compare(value, worstFirst.element()) < 0) {
+                worstFirst.remove();
+                worstFirst.add(value);
+            }
+        }
+        hits.add(hit);
+        if (worstFirst.size() == topN.limit()) {
+            bounded = Predicate.All.of(Stream.of(filter, noWorseThan(worstFirst.element())));
+            hits.set(hits.size() - 1, withinBound(hit));
+        }
+    }
+
+    /** The first N rows, and all that tie with the last of them. */
+    List<Hit> hits() {
+        return worstFirst.size() < topN.limit()
+                ? hits
+                : hits.stream()
+                        .map(this::withinBound)
+                        .filter(hit -> hit.rows().length > 0)
+                        .toList();
+    }
+
+    private Hit withinBound(Hit hit) {
+        DecodedColumn values = hit.group().column(column);
+        Optional<Value> worst = worstFirst.element();
+        return new Hit(
+                hit.group(),
+                Arrays.stream(hit.rows())
+                        .filter(row -> ranking.compare(Optional.ofNullable(values.value(row)), worst) <= 0)
+                        .toArray());
+    }
+
+    private Predicate noWorseThan(Optional<Value> worst) {
+        Predicate isNull = new Predicate.IsNull(column);
+        if (worst.isEmpty()) {
+            return topN.nullsFirst() ? isNull : new Predicate.All(List.of());
+        }
+        var bound = new Bound(worst.get(), true);
+        Predicate within = new Predicate.Within(
+                column, topN.descending() ? ValueSet.range(order, bound, null) : ValueSet.range(order, null, bound));
+        return topN.nullsFirst() ? new Predicate.Any(List.of(within, isNull)) : within;
+    }
+}

@@ -1,0 +1,112 @@
+package io.tidewater.query.scan;
+
+import com.google.common.collect.Sets;
+import io.tidewater.query.column.Selection;
+import io.tidewater.query.column.Verdict;
+import io.tidewater.query.view.Group;
+import io.tidewater.query.view.Part;
+import io.tidewater.query.view.TableView;
+import io.tidewater.query.view.Usage;
+import io.tidewater.query.view.Usage.Need;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass that turns row groups into hits. Filters run before masks, because most groups then need no mask. That cannot
+ * revive a replaced row: a mask is made from keys alone, whatever the filter.
+ */
+final class Search {
+    /** A scan that reads more groups than this has its needs noted. */
+    private static final int BROAD = 4;
+
+    private final TableView view;
+    private final GroupWalk walk;
+    private final Supplier<Predicate> filter;
+    private final Cancellation cancellation;
+    private final Reach filtered;
+    private final Reach yielded;
+    private final Set<Part> partsRead = Sets.newIdentityHashSet();
+    private long rowsRead;
+    private long rowsMasked;
+    private long rowsFound;
+
+    Search(
+            TableView view,
+            GroupWalk walk,
+            Supplier<Predicate> filter,
+            List<Need> outputNeeds,
+            Cancellation cancellation) {
+        this.view = view;
+        this.walk = walk;
+        this.filter = filter;
+        this.cancellation = cancellation;
+        filtered = new Reach(filter.get().needs().distinct().toList());
+        yielded = new Reach(outputNeeds);
+    }
+
+    /** Any number of threads may call this. */
+    @Nullable
+    Hit next() {
+        for (Group group; (group = walk.next()) != null; ) {
+            cancellation.check();
+            Predicate predicate = filter.get();
+            Verdict verdict = predicate.verdict(group);
+            if (verdict == Verdict.NONE) {
+                continue;
+            }
+            Selection selection = Selection.all(group.rows());
+            if (verdict == Verdict.SOME) {
+                predicate.retain(group, selection);
+            }
+            int passed = selection.count();
+            if (passed > 0) {
+                selection.remove(view.hidden(group));
+            }
+            int[] rows = selection.rows();
+            count(group, passed, rows.length);
+            if (rows.length > 0) {
+                return new Hit(group, rows);
+            }
+        }
+        return null;
+    }
+
+    synchronized ScanCounts counts(long files, long pendingFiles, long rows) {
+        return new ScanCounts(
+                files, pendingFiles, files - partsRead.size(), rows, rows - rowsRead, rowsMasked, rowsFound);
+    }
+
+    private synchronized void count(Group group, int passed, int found) {
+        partsRead.add(group.part());
+        rowsRead += group.rows();
+        rowsMasked += passed - found;
+        rowsFound += found;
+        filtered.add(group.part(), view.usage());
+        if (passed > 0) {
+            yielded.add(group.part(), view.usage());
+        }
+    }
+
+    /** How far back the scan has had some needs. */
+    private static final class Reach {
+        private final List<Need> needs;
+        private int groups;
+        private long oldest = Long.MAX_VALUE;
+
+        Reach(List<Need> needs) {
+            this.needs = needs;
+        }
+
+        void add(Part part, Usage usage) {
+            long recency = part.recency();
+            boolean further = recency < oldest;
+            oldest = Math.min(oldest, recency);
+            groups++;
+            if (groups == BROAD + 1 || (groups > BROAD && further)) {
+                usage.note(needs, oldest, groups == BROAD + 1);
+            }
+        }
+    }
+}

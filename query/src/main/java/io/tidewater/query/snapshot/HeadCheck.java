@@ -1,0 +1,322 @@
+package io.tidewater.query.snapshot;
+
+import io.tidewater.base.Environment;
+import io.tidewater.log.Chain;
+import io.tidewater.log.Entry;
+import io.tidewater.query.scan.Cancellation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one chain, and proves to readers that it has seen every entry that existed when they arrived. The proof has
+ * two steps, each one request to the store:
+ *
+ * <ol>
+ *   <li>{@link #locate}: a request sent after the reader arrived finds a slot absent, and all slots before it have been
+ *       read.
+ *   <li>{@link #confirm}: a request sent after that finds the floor at or below those slots, so cleanup had not deleted
+ *       them.
+ * </ol>
+ *
+ * <p>While anyone waits for a step, a new request for it goes out at every interval, and the first answer to a request
+ * that is late enough serves all waiters. That one rule both shares and hedges the requests. When an entry is due, the
+ * slot after it is asked for too, so that a head that moves costs no third request.
+ *
+ * <p>"After" is judged by a counter of events, never by a clock. The waiters send the requests; there is no thread.
+ */
+final class HeadCheck {
+    private static final int MAX_WINDOW = 32;
+
+    /** With more requests than this unanswered, the store is in trouble and new ones are spaced out. */
+    private static final int NORMAL_IN_FLIGHT = 16;
+
+    private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+
+    /**
+     * What a reader has learnt and must have confirmed.
+     *
+     * @param learntAt the event after which the floor must be read
+     * @param lowestSlot the floor must not be above this
+     */
+    record Finding(long learntAt, long lowestSlot) {}
+
+    /** How one caller waits. */
+    record Patience(Duration interval, Duration limit, Cancellation cancellation) {}
+
+    /** The store gave no answer in time. */
+    static final class NoAnswerException extends RuntimeException {
+        NoAnswerException(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+
+    /** The requests of one step. */
+    private static final class Step {
+        long lastSentAt;
+        long lastSentNanos;
+        int inFlight;
+        CompletableFuture<Void> progress = new CompletableFuture<>();
+
+        long nanosUntilDue(long now, Duration interval) {
+            long excess = Math.max(1, inFlight - NORMAL_IN_FLIGHT);
+            return lastSentAt == 0 ? 0 : lastSentNanos + interval.toNanos() * excess - now;
+        }
+    }
+
+    private final Chain chain;
+    private final Environment environment;
+    private final Consumer<Entry> follower;
+    private final Step slots = new Step();
+    private final Step floors = new Step();
+
+    /** Entries that came before their predecessors did. */
+    private final NavigableMap<Long, Entry> early = new TreeMap<>();
+
+    /** For slots beyond the next, when the latest request that found them absent was sent. */
+    private final NavigableMap<Long, Long> absentAhead = new TreeMap<>();
+
+    private long events;
+    private @Nullable Entry head;
+    private long headLearntAt;
+    private long headLearntNanos;
+    private long usualGapNanos = MAX_ENTRY_GAP_NANOS;
+    private int foundInARow;
+    private long highestAsked;
+
+    /** Everyone who arrived before this event has been located, by {@link #located}. */
+    private long locatedBefore;
+
+    private Finding located = new Finding(0, 0);
+
+    /** The floor has been read after everything learnt before this event. */
+    private long floorReadFrom;
+
+    private long floor;
+    private long confirmedSlot;
+    private long confirmedNanos;
+    private @Nullable RuntimeException lastFailure;
+    private @Nullable String lostBecause;
+
+    /**
+     * @param start an entry that is known to be genuine, or nothing if the chain was empty
+     * @param follower gets each later entry once, in order and before it is confirmed, and must not block
+     */
+    HeadCheck(Chain chain, Optional<Entry> start, Environment environment, Consumer<Entry> follower) {
+        this.chain = chain;
+        this.environment = environment;
+        this.follower = follower;
+        head = start.orElse(null);
+        confirmedSlot = headSlot();
+        confirmedNanos = environment.nanoTime();
+        headLearntNanos = confirmedNanos;
+    }
+
+    /** Returns once the follower has every entry that existed when this call began, or the trail is lost. */
+    Finding locate(Patience patience) {
+        long arrival;
+        synchronized (this) {
+            arrival = ++events;
+        }
+        await(slots, arrival, () -> locatedBefore > arrival, this::slotRequests, patience);
+        synchronized (this) {
+            return located;
+        }
+    }
+
+    /** Widens a finding to every entry that the follower has by now, and starts to confirm it. */
+    Finding startConfirming(Finding finding, Patience patience) {
+        Finding widened;
+        List<Runnable> requests = List.of();
+        synchronized (this) {
+            widened = new Finding(Math.max(finding.learntAt, headLearntAt), finding.lowestSlot);
+            if (floors.lastSentAt < widened.learntAt
+                    && floors.nanosUntilDue(environment.nanoTime(), patience.interval.dividedBy(2)) <= 0) {
+                requests = floorRequest();
+            }
+        }
+        requests.forEach(environment.io()::execute);
+        return widened;
+    }
+
+    /** Whether the finding holds. If not, cleanup has overtaken the reader. */
+    boolean confirm(Finding finding, Patience patience) {
+        await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
+        synchronized (this) {
+            return lostBecause == null && floor <= finding.lowestSlot;
+        }
+    }
+
+    /** The entries up to this slot are genuine. */
+    synchronized long confirmedSlot() {
+        return confirmedSlot;
+    }
+
+    synchronized Duration sinceConfirmed() {
+        return Duration.ofNanos(environment.nanoTime() - confirmedNanos);
+    }
+
+    /** Why the entries given to the follower since {@link #confirmedSlot} cannot be trusted, so that it must start again. */
+    synchronized Optional<String> lostBecause() {
+        return Optional.ofNullable(lostBecause);
+    }
+
+    private void await(
+            Step step, long since, BooleanSupplier done, Supplier<List<Runnable>> newRequests, Patience patience) {
+        long start = environment.nanoTime();
+        while (true) {
+            patience.cancellation.check();
+            List<Runnable> requests = List.of();
+            CompletableFuture<Void> progress;
+            long wait;
+            synchronized (this) {
+                if (done.getAsBoolean() || lostBecause != null) {
+                    return;
+                }
+                long now = environment.nanoTime();
+                if (now - start > patience.limit.toNanos() && step.lastSentAt > since) {
+                    throw noAnswer();
+                }
+                // A first request need not wait as long as a hedge, and the next slot none at all.
+                Duration interval = step.lastSentAt < since ? patience.interval.dividedBy(2) : patience.interval;
+                wait = step == slots && highestAsked <= headSlot() ? 0 : step.nanosUntilDue(now, interval);
+                if (wait <= 0) {
+                    requests = newRequests.get();
+                }
+                progress = step.progress;
+            }
+            requests.forEach(environment.io()::execute);
+            if (wait > 0) {
+                environment.await(progress, Duration.ofNanos(Math.min(wait, MAX_WAIT_NANOS)));
+            }
+        }
+    }
+
+    private NoAnswerException noAnswer() {
+        if (foundInARow > 2 && environment.nanoTime() - headLearntNanos < MAX_ENTRY_GAP_NANOS) {
+            return new NoAnswerException("it is still catching up with the log", null);
+        }
+        String cause = lastFailure == null ? "" : " (" + lastFailure.getMessage() + ")";
+        return new NoAnswerException("the store does not answer" + cause, lastFailure);
+    }
+
+    private List<Runnable> slotRequests() {
+        long sentAt = noteSent(slots);
+        long quiet = slots.lastSentNanos - headLearntNanos;
+        boolean entryIsDue = quiet > usualGapNanos * 2 / 5 && quiet < MAX_ENTRY_GAP_NANOS;
+        boolean behind = foundInARow > 1 && highestAsked <= headSlot();
+        int window = behind ? Math.min(2 * foundInARow, MAX_WINDOW) : entryIsDue ? 2 : 1;
+        List<Runnable> requests = new ArrayList<>();
+        for (long slot = headSlot() + 1; slot <= headSlot() + window; slot++) {
+            long wanted = slot;
+            if (!early.containsKey(slot)) {
+                requests.add(request(slots, () -> chain.peek(wanted), entry -> notePeek(wanted, entry, sentAt)));
+            }
+        }
+        highestAsked = Math.max(highestAsked, headSlot() + window);
+        return requests;
+    }
+
+    private List<Runnable> floorRequest() {
+        long sentAt = noteSent(floors);
+        long firstInDoubt = confirmedSlot + 1;
+        long covered = headSlot();
+        return List.of(request(floors, chain::floor, found -> {
+            floor = Math.max(floor, found);
+            if (found > firstInDoubt) {
+                lose("cleanup has deleted entries that this node had not read");
+            } else if (lostBecause == null) {
+                floorReadFrom = Math.max(floorReadFrom, sentAt);
+                confirmedSlot = Math.max(confirmedSlot, covered);
+                confirmedNanos = environment.nanoTime();
+            }
+        }));
+    }
+
+    private long noteSent(Step step) {
+        step.lastSentNanos = environment.nanoTime();
+        step.lastSentAt = ++events;
+        return events;
+    }
+
+    private <T> Runnable request(Step step, Supplier<T> call, Consumer<T> note) {
+        step.inFlight++;
+        return () -> {
+            T answer = null;
+            RuntimeException failure = null;
+            try {
+                answer = call.get();
+            } catch (RuntimeException e) {
+                failure = e;
+            }
+            CompletableFuture<Void> progress;
+            synchronized (this) {
+                step.inFlight--;
+                lastFailure = failure;
+                if (answer != null) {
+                    note.accept(answer);
+                }
+                progress = step.progress;
+                step.progress = new CompletableFuture<>();
+            }
+            progress.complete(null);
+        };
+    }
+
+    private void notePeek(long slot, Optional<Entry> entry, long sentAt) {
+        if (entry.isEmpty()) {
+            absentAhead.merge(slot, sentAt, Math::max);
+        } else if (slot > headSlot()) {
+            early.put(slot, entry.get());
+        }
+        for (Entry next; lostBecause == null && (next = early.remove(headSlot() + 1)) != null; ) {
+            advance(next);
+        }
+        while (!absentAhead.isEmpty() && absentAhead.firstKey() <= headSlot() + 1) {
+            var absence = absentAhead.pollFirstEntry();
+            if (absence.getValue() > locatedBefore) {
+                foundInARow = 0;
+                locatedBefore = absence.getValue();
+                located = new Finding(++events, Math.min(absence.getKey(), confirmedSlot + 1));
+            }
+        }
+    }
+
+    private void advance(Entry next) {
+        if (head != null && !next.follows(head)) {
+            lose("entry %d does not follow the one before it".formatted(next.slot()));
+            return;
+        }
+        try {
+            follower.accept(next);
+        } catch (RuntimeException e) {
+            lose("entry %d cannot be followed: %s".formatted(next.slot(), e.getMessage()));
+            return;
+        }
+        long now = environment.nanoTime();
+        usualGapNanos += (Math.min(now - headLearntNanos, MAX_ENTRY_GAP_NANOS) - usualGapNanos) / 8;
+        head = next;
+        headLearntAt = ++events;
+        headLearntNanos = now;
+        foundInARow++;
+    }
+
+    private void lose(String reason) {
+        if (lostBecause == null) {
+            lostBecause = reason;
+        }
+    }
+
+    private long headSlot() {
+        return head == null ? 0 : head.slot();
+    }
+}

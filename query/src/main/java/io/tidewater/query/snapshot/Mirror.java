@@ -1,0 +1,25 @@
+package io.tidewater.query.snapshot;
+
+import io.tidewater.base.NodeReport;
+import io.tidewater.query.scan.ReadException;
+import java.util.Optional;
+
+/** A query node's view of the mirror. Any thread may call it. */
+public interface Mirror {
+    /**
+     * Fixes the position of a read that has arrived: none older than any read of this database that has finished, on any
+     * node. This waits for one request to the store.
+     *
+     * @throws ReadException if the options cannot be met
+     */
+    Read begin(Database database, ReadOptions options);
+
+    /**
+     * The newest snapshot that this node has, at once and with no head check, or nothing while it starts. It is for
+     * describing statements and for status, not for answers.
+     */
+    Optional<Snapshot> latest(Database database);
+
+    /** Whether this node has caught up, why not, and its positions, lag and cache figures. */
+    NodeReport report();
+}

@@ -1,0 +1,39 @@
+package io.tidewater.query.snapshot;
+
+import io.tidewater.query.scan.Cancellation;
+import io.tidewater.query.scan.ReadException;
+import io.tidewater.query.scan.Scan;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.table.schema.TableSchema;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** All tables at one position. It never changes, any thread may use it, and it needs no closing. */
+public interface Snapshot {
+    long position();
+
+    /** The source's time of the commit at {@link #position}, or nothing before the first commit. */
+    Optional<Instant> commitTime();
+
+    /** The tables, by rising id. Later snapshots return the same list object until a schema changes. */
+    List<TableSchema> tables();
+
+    TableSummary summary(int tableId);
+
+    /**
+     * Plans the scans of one statement, in the order of the requests. It reads the small sides of joins and finds the
+     * bounds of top-N scans, so it may take as long as a scan.
+     *
+     * @throws ReadException here or from a cursor, if the snapshot has expired or a file cannot be read
+     */
+    List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation);
+
+    /**
+     * A table's size, from its metadata alone.
+     *
+     * @param targetRows the rows of the target table
+     * @param feedAfter the feed holds every change later than this position
+     */
+    record TableSummary(long targetFiles, long targetRows, long targetBytes, long pendingRows, long feedAfter) {}
+}

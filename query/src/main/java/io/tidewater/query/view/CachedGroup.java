@@ -1,0 +1,179 @@
+package io.tidewater.query.view;
+
+import io.tidewater.query.cache.BoundedCache;
+import io.tidewater.query.cache.BoundedCache.Slot;
+import io.tidewater.query.cache.BoundedCache.Weighed;
+import io.tidewater.query.column.DecodedColumn;
+import io.tidewater.query.column.EqualityIndex;
+import io.tidewater.query.column.ValueOrder;
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.parquet.ColumnChunk;
+import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The cached columns, indexes, keys and masks of one row group. Each is made on first use and evicted on its own. */
+final class CachedGroup {
+    /** Building an index costs about as much as this many scans of the column. */
+    private static final int SCANS_BEFORE_INDEX = 4;
+
+    private static final List<String> OPERATIONS_WITH_ROW = List.of("insert", "update");
+
+    /** A numeric that has been widened from a long to bytes is cached apart from its narrow form. */
+    private static final class ColumnSlots {
+        final int columnId;
+        final boolean isLong;
+        final Slot<DecodedColumn> values;
+        final Slot<EqualityIndex> index;
+
+        /** Counted without a lock: a lost update only delays the index. */
+        int equalityScans;
+
+        ColumnSlots(Column column, BoundedCache memory) {
+            columnId = column.id();
+            isLong = column.type().isLong();
+            values = memory.newSlot();
+            index = memory.newSlot();
+        }
+    }
+
+    private record CachedKeys(Keys keys, long retainedBytes) implements Weighed {}
+
+    private final CachedFile file;
+    private final RowGroup layout;
+    private final BoundedCache memory;
+    private final Slot<CachedKeys> keys;
+    private final Slot<MaskHistory> masks;
+    private volatile ColumnSlots[] columns = {};
+
+    CachedGroup(CachedFile file, RowGroup layout, BoundedCache memory) {
+        this.file = file;
+        this.layout = layout;
+        this.memory = memory;
+        keys = memory.newSlot();
+        masks = memory.newSlot();
+    }
+
+    RowGroup layout() {
+        return layout;
+    }
+
+    DecodedColumn column(Column column) {
+        return slots(column).values.get(() -> DecodedColumn.of(read(column), ValueOrder.of(column.type())));
+    }
+
+    boolean has(Column column) {
+        return slots(column).values.peek() != null;
+    }
+
+    void readAhead(Column column) {
+        ColumnChunk chunk = layout.chunk(column.id());
+        if (chunk != null && !has(column)) {
+            file.bytes().readAhead(chunk.offset(), chunk.length());
+        }
+    }
+
+    /** The column's index, once filters have asked for it often enough to pay for it. */
+    @Nullable
+    EqualityIndex index(Column column) {
+        ColumnSlots slots = slots(column);
+        EqualityIndex index = slots.index.getIfPresent();
+        return index != null || ++slots.equalityScans <= SCANS_BEFORE_INDEX ? index : buildIndex(column);
+    }
+
+    /** Null if an index would not help. */
+    @Nullable
+    EqualityIndex buildIndex(Column column) {
+        ColumnSlots slots = slots(column);
+        slots.equalityScans = 0;
+        if (layout.rows() < EqualityIndex.MIN_ROWS || layout.rows() > EqualityIndex.MAX_ROWS) {
+            return null;
+        }
+        DecodedColumn values = column(column);
+        return values.isSorted() ? null : slots.index.get(() -> new EqualityIndex(values));
+    }
+
+    Keys keys(TableSchema table) {
+        return keys.get(() -> {
+                    Keys made = KeyEncoding.of(table)
+                            .keys(table.keyColumns().stream()
+                                    .map(column -> column(column).vector())
+                                    .toList());
+                    return new CachedKeys(made, made.retainedBytes());
+                })
+                .keys;
+    }
+
+    MaskHistory masks() {
+        return masks.get(() -> new MaskHistory(layout.rows()));
+    }
+
+    void release() {
+        for (ColumnSlots slots : columns) {
+            slots.values.clear();
+            slots.index.clear();
+        }
+        keys.clear();
+        masks.clear();
+    }
+
+    private ColumnVector read(Column column) {
+        ColumnVector vector = file.decode(source -> layout.read(source, column));
+        boolean showsDefault = layout.chunk(column.id()) == null
+                && column.initialDefault().isPresent()
+                && ChangeColumns.ALL.stream().noneMatch(change -> change.id() == column.id());
+        return showsDefault && layout.chunk(ChangeColumns.OPERATION.id()) != null ? nullWhereNoRow(vector) : vector;
+    }
+
+    /** In the feed, a delete or a truncation that is older than a column must not show its default. */
+    private ColumnVector nullWhereNoRow(ColumnVector defaults) {
+        var operations = (BytesVector) column(ChangeColumns.OPERATION).vector();
+        long[] nulls = Bits.allocate(layout.rows());
+        for (int row = 0; row < layout.rows(); row++) {
+            if (!OPERATIONS_WITH_ROW.contains(operations.text(row))) {
+                Bits.set(nulls, row);
+            }
+        }
+        if (Bits.count(nulls) == 0) {
+            return defaults;
+        }
+        return switch (defaults) {
+            case LongVector longs -> new LongVector(longs.values(), nulls);
+            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), bytes.codes(), nulls);
+        };
+    }
+
+    private ColumnSlots slots(Column column) {
+        ColumnSlots found = find(column);
+        return found != null ? found : add(column);
+    }
+
+    private @Nullable ColumnSlots find(Column column) {
+        for (ColumnSlots slots : columns) {
+            if (slots.columnId == column.id() && slots.isLong == column.type().isLong()) {
+                return slots;
+            }
+        }
+        return null;
+    }
+
+    private synchronized ColumnSlots add(Column column) {
+        ColumnSlots slots = find(column);
+        if (slots == null) {
+            slots = new ColumnSlots(column, memory);
+            ColumnSlots[] longer = Arrays.copyOf(columns, columns.length + 1);
+            longer[longer.length - 1] = slots;
+            columns = longer;
+        }
+        return slots;
+    }
+}

@@ -1,0 +1,184 @@
+package io.tidewater.query.view;
+
+import com.google.common.collect.Iterables;
+import io.tidewater.table.key.KeyIntersection;
+import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.SortedChanges;
+import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table, or its feed, at one position.
+ *
+ * <p>A row is hidden if its target file's deletes or its own segment say so, or if a later REWRITES segment has its key.
+ * That is worked out for a row group when it is first needed, starting from the group's mask at the nearest earlier
+ * position. So a group that is in use costs one intersection for each batch, and any other costs nothing.
+ */
+public final class TableView {
+    private final TableSchema schema;
+    private final Usage usage;
+    private final long position;
+    private final long targetPosition;
+    private final List<? extends Part> settled;
+    private final List<Part.Pending> pending;
+    private final List<Part.Pending> rewrites;
+
+    /**
+     * @param settled the target files as of {@code targetPosition}, or the parts of a feed
+     * @param pending the segments since then, or since the last truncation, in order
+     */
+    public TableView(
+            TableSchema schema,
+            Usage usage,
+            long position,
+            long targetPosition,
+            List<? extends Part> settled,
+            List<Part.Pending> pending) {
+        this.schema = schema;
+        this.usage = usage;
+        this.position = position;
+        this.targetPosition = targetPosition;
+        this.settled = settled;
+        this.pending = pending;
+        rewrites = pending.stream()
+                .filter(part -> part.segment().kind() == Segment.Kind.REWRITES)
+                .toList();
+    }
+
+    public TableSchema schema() {
+        return schema;
+    }
+
+    public Usage usage() {
+        return usage;
+    }
+
+    public Iterable<Part> parts() {
+        return Iterables.concat(settled, pending);
+    }
+
+    public List<Part.Pending> pending() {
+        return pending;
+    }
+
+    /** The group's hidden rows as {@link Bits} that must not be changed, or null if there are none. */
+    public long @Nullable [] hidden(Group group) {
+        if (group.part() instanceof Part.Feed) {
+            return null;
+        }
+        MaskHistory history = group.cached().masks();
+        MaskHistory.Resolved known = history.nearest(position);
+        if (known != null && known.through() >= position) {
+            return known.hidden();
+        }
+        // The segments up to the target's position are no longer at hand, so an older mask cannot be brought forward.
+        if (known == null || known.through() < targetPosition) {
+            long[] hidden = hideRewritten(group, initiallyHidden(group), targetPosition);
+            history.add(new MaskHistory.Resolved(position, position, hidden));
+            return hidden;
+        }
+        long[] hidden = hideRewritten(group, known.hidden(), known.through());
+        history.add(new MaskHistory.Resolved(hidden == known.hidden() ? known.from() : position, position, hidden));
+        return hidden;
+    }
+
+    private long @Nullable [] initiallyHidden(Group group) {
+        RowGroup layout = group.cached().layout();
+        return switch (group.part()) {
+            case Part.Target target -> target.deletes().get().bits(layout.firstRow(), layout.endRow());
+            case Part.Pending part when part.segment().deadRows() > 0 -> hiddenByOwnSegment(group);
+            case Part.Pending _, Part.Feed _ -> null;
+        };
+    }
+
+    private long @Nullable [] hiddenByOwnSegment(Group group) {
+        Keys keys = group.cached().keys(schema);
+        var operations = (BytesVector) group.column(ChangeColumns.OPERATION).vector();
+        long[] hidden = new SortedChanges(keys, operations).deadRows().bits(0, group.rows());
+        List<CachedGroup> groups = group.part().file().groups();
+        int next = group.cached().layout().index() + 1;
+        int last = group.rows() - 1;
+        if (next < groups.size()
+                && keys.compare(last, groups.get(next).layout().keys().min()) >= 0
+                && keys.compare(last, groups.get(next).keys(schema), 0) == 0) {
+            hidden = hidden == null ? Bits.allocate(group.rows()) : hidden;
+            Bits.set(hidden, last);
+        }
+        return hidden;
+    }
+
+    /** Adds the rows that segments beyond the position replace. Returns {@code before} itself if there are none. */
+    private long @Nullable [] hideRewritten(Group group, long @Nullable [] before, long after) {
+        var mask = new GrowingMask(before, group.rows());
+        KeyRange range = group.cached().layout().keys();
+        int ownStep = group.part() instanceof Part.Pending part ? part.step() : -1;
+        for (int i = rewrites.size() - 1; i >= 0; i--) {
+            Part.Pending later = rewrites.get(i);
+            if (later.step() <= ownStep || later.through() <= after) {
+                break;
+            }
+            if (later.file().description().keys().overlaps(range)) {
+                intersect(group, range, later.file().groups(), mask);
+            }
+        }
+        return mask.bits;
+    }
+
+    private void intersect(Group group, KeyRange range, List<CachedGroup> later, GrowingMask mask) {
+        for (int i = firstReaching(later, range); i < later.size(); i++) {
+            if (later.get(i).layout().keys().min().compareTo(range.max()) > 0) {
+                break;
+            }
+            Keys probes = later.get(i).keys(schema);
+            if (probes.anyIn(range)) {
+                KeyIntersection.forEachMatch(group.cached().keys(schema), probes, mask);
+            }
+        }
+    }
+
+    /** The first of a file's groups that can hold a key of the range, or a key above it. */
+    private static int firstReaching(List<CachedGroup> groups, KeyRange range) {
+        int low = 0;
+        int high = groups.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (groups.get(middle).layout().keys().max().compareTo(range.min()) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** A shared mask that is copied when it first changes. */
+    private static final class GrowingMask implements KeyIntersection.Matches {
+        private final int rows;
+        private long @Nullable [] bits;
+        private boolean copied;
+
+        GrowingMask(long @Nullable [] bits, int rows) {
+            this.bits = bits;
+            this.rows = rows;
+        }
+
+        @Override
+        public void accept(int row, int probe) {
+            if (bits != null && Bits.get(bits, row)) {
+                return;
+            }
+            if (bits == null || !copied) {
+                bits = bits == null ? Bits.allocate(rows) : bits.clone();
+                copied = true;
+            }
+            Bits.set(bits, row);
+        }
+    }
+}
