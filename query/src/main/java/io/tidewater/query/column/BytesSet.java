@@ -152,7 +152,7 @@ final class BytesSet implements ValueSet {
     }
 
     private static int hashBit(int hash, long[] bits) {
-        return (int) (Integer.toUnsignedLong(hash) * bits.length >>> 26);
+        return (int) ((Integer.toUnsignedLong(hash) * bits.length) >>> 26);
     }
 
     private static int compare(ValueOrder order, byte[] left, byte[] right) {

@@ -106,12 +106,12 @@ final class LongSet implements ValueSet {
     }
 
     private static int hashBit(long rank, long[] bits) {
-        return (int) (Integer.toUnsignedLong(hash(rank)) * bits.length >>> 26);
+        return (int) ((Integer.toUnsignedLong(hash(rank)) * bits.length) >>> 26);
     }
 
     /** Its high bits are the well-mixed ones. */
     static int hash(long rank) {
-        return (int) (rank * 0x9E3779B97F4A7C15L >>> 32);
+        return (int) ((rank * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
     boolean contains(long rank) {

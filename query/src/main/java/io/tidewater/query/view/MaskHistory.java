@@ -6,14 +6,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last few masks of one row group. Which of a file's rows are hidden depends on the position alone, not on how
+ * The last few masks of one row group. Which of a file's rows are hidden depends on the batch alone, not on how
  * compaction and apply have arranged the changes, so snapshots of any version can share them.
  */
 final class MaskHistory implements Weighed {
-    /** Enough for the batches that are resolved ahead of the served position, that position, and a few long reads. */
-    private static final int KEPT = 6;
+    /** Enough for the batches that are resolved ahead of the served one, that one, and a few long reads. */
+    static final int KEPT = 7;
 
-    /** The rows that are hidden at every position from {@code from} to {@code through}; null for none. */
+    /** The rows that are hidden after every batch from {@code from} to {@code through}; null for none. */
     record Resolved(long from, long through, long @Nullable [] hidden) {}
 
     private final int rows;
@@ -25,11 +25,11 @@ final class MaskHistory implements Weighed {
         this.rows = rows;
     }
 
-    /** The mask of the position or, failing that, the nearest earlier one. */
-    synchronized @Nullable Resolved nearest(long position) {
+    /** The mask of the batch or, failing that, the nearest earlier one. */
+    synchronized @Nullable Resolved nearest(long batch) {
         int best = -1;
         for (int i = 0; i < kept.size(); i++) {
-            if (kept.get(i).from <= position && (best < 0 || kept.get(i).through > kept.get(best).through)) {
+            if (kept.get(i).from <= batch && (best < 0 || kept.get(i).through > kept.get(best).through)) {
                 best = i;
             }
         }

@@ -5,7 +5,10 @@ import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.DeleteVectors;
 
 /** A file in the role that it has in a view. */
 public sealed interface Part extends Statistics {
@@ -39,19 +42,29 @@ public sealed interface Part extends Statistics {
         return file().groups().stream().map(group -> new Group(this, group)).toList();
     }
 
-    /** @param deletes the rows that are hidden at the version's position; getting them may read the store */
-    record Target(CachedFile file, Supplier<Mask> deletes, long recency) implements Part {}
+    record Target(CachedFile file, Deletes deletes, DeleteVectors vectors, long recency) implements Part {
+        /** The deletes that are kept outside the log. Getting them may read the store. */
+        Mask storedDeletes() {
+            return vectors.mask(new Deletes(deletes.stored(), Mask.NONE));
+        }
+
+        /** The deleted rows of a range, as bits that count from its start, or null if there are none. */
+        long @Nullable [] deleted(int from, int to) {
+            long[] stored = storedDeletes().bits(from, to);
+            long[] recent = deletes.recent().bits(from, to);
+            if (stored == null || recent == null) {
+                return stored == null ? recent : stored;
+            }
+            Arrays.setAll(stored, word -> stored[word] | recent[word]);
+            return stored;
+        }
+    }
 
     /**
      * @param step its place among the view's pending segments
-     * @param through where the batch, or the compacted span of batches, that holds the segment ends
+     * @param through its batch, or the last of the batches that were compacted into it
      */
-    record Pending(CachedFile file, Segment segment, int step, long through) implements Part {
-        @Override
-        public long recency() {
-            return through;
-        }
-
+    record Pending(CachedFile file, Segment segment, int step, long through, long recency) implements Part {
         @Override
         public Column resolve(Column column) {
             return segment.resolve(column);

@@ -22,29 +22,33 @@ import org.jspecify.annotations.Nullable;
  * position. So a group that is in use costs one intersection for each batch, and any other costs nothing.
  */
 public final class TableView {
+    /** How many batches beyond the served one can have their masks kept ready. */
+    public static final int MASKS_AHEAD = MaskHistory.KEPT - 3;
+
     private final TableSchema schema;
     private final Usage usage;
-    private final long position;
-    private final long targetPosition;
+    private final long batch;
+    private final long appliedBatch;
     private final List<? extends Part> settled;
     private final List<Part.Pending> pending;
     private final List<Part.Pending> rewrites;
 
     /**
-     * @param settled the target files as of {@code targetPosition}, or the parts of a feed
+     * @param batch the last slot of the metalog that it holds
+     * @param settled the target files as of {@code appliedBatch}, or the parts of a feed
      * @param pending the segments since then, or since the last truncation, in order
      */
     public TableView(
             TableSchema schema,
             Usage usage,
-            long position,
-            long targetPosition,
+            long batch,
+            long appliedBatch,
             List<? extends Part> settled,
             List<Part.Pending> pending) {
         this.schema = schema;
         this.usage = usage;
-        this.position = position;
-        this.targetPosition = targetPosition;
+        this.batch = batch;
+        this.appliedBatch = appliedBatch;
         this.settled = settled;
         this.pending = pending;
         rewrites = pending.stream()
@@ -74,25 +78,26 @@ public final class TableView {
             return null;
         }
         MaskHistory history = group.cached().masks();
-        MaskHistory.Resolved known = history.nearest(position);
-        if (known != null && known.through() >= position) {
+        MaskHistory.Resolved known = history.nearest(batch);
+        if (known != null && known.through() >= batch) {
             return known.hidden();
         }
-        // The segments up to the target's position are no longer at hand, so an older mask cannot be brought forward.
-        if (known == null || known.through() < targetPosition) {
-            long[] hidden = hideRewritten(group, initiallyHidden(group), targetPosition);
-            history.add(new MaskHistory.Resolved(position, position, hidden));
+        // The segments up to the applied batch are no longer at hand, so an older mask cannot be brought forward.
+        if (known == null || known.through() < appliedBatch) {
+            long[] hidden = hideRewritten(group, initiallyHidden(group), appliedBatch);
+            history.add(new MaskHistory.Resolved(batch, batch, hidden));
             return hidden;
         }
         long[] hidden = hideRewritten(group, known.hidden(), known.through());
-        history.add(new MaskHistory.Resolved(hidden == known.hidden() ? known.from() : position, position, hidden));
+        boolean unchanged = java.util.Arrays.equals(hidden, known.hidden());
+        history.add(new MaskHistory.Resolved(unchanged ? known.from() : batch, batch, hidden));
         return hidden;
     }
 
     private long @Nullable [] initiallyHidden(Group group) {
         RowGroup layout = group.cached().layout();
         return switch (group.part()) {
-            case Part.Target target -> target.deletes().get().bits(layout.firstRow(), layout.endRow());
+            case Part.Target target -> target.deleted(layout.firstRow(), layout.endRow());
             case Part.Pending part when part.segment().deadRows() > 0 -> hiddenByOwnSegment(group);
             case Part.Pending _, Part.Feed _ -> null;
         };
@@ -114,7 +119,7 @@ public final class TableView {
         return hidden;
     }
 
-    /** Adds the rows that segments beyond the position replace. Returns {@code before} itself if there are none. */
+    /** Adds the rows that segments of batches beyond {@code after} replace. Returns {@code before} itself if there are none. */
     private long @Nullable [] hideRewritten(Group group, long @Nullable [] before, long after) {
         var mask = new GrowingMask(before, group.rows());
         KeyRange range = group.cached().layout().keys();

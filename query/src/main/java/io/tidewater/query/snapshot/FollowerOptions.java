@@ -1,0 +1,46 @@
+package io.tidewater.query.snapshot;
+
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param memoryBytes for decoded columns, indexes and masks
+ * @param cacheDirectory without one, the disk cache is held in memory too
+ * @param retention how long replaced files stay in the store
+ * @param checkInterval between the requests of a head check that reads are waiting for
+ */
+public record FollowerOptions(
+        long memoryBytes, long diskBytes, @Nullable Path cacheDirectory, Duration retention, Duration checkInterval) {
+    private static final double SHARE_OF_HEAP = 0.4;
+    private static final double SHARE_OF_FREE_DISK = 0.1;
+
+    /** Small caches and no disk, for tools, tests and the simulation. */
+    public static FollowerOptions inMemory(long cacheBytes, Duration retention) {
+        return new FollowerOptions(cacheBytes, cacheBytes, null, retention, Duration.ofMillis(10));
+    }
+
+    static FollowerOptions of(NodeContext context) {
+        Path dataDir = context.self().dataDir();
+        return new FollowerOptions(
+                context.get(Settings.QUERY_MEMORY_CACHE)
+                        .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
+                context.get(Settings.QUERY_DISK_CACHE).orElseGet(() -> (long) (freeBytes(dataDir) * SHARE_OF_FREE_DISK)),
+                dataDir.resolve("cache"),
+                context.get(Settings.TABLES_RETENTION),
+                context.get(Settings.QUERY_HEAD_CHECK_INTERVAL));
+    }
+
+    private static long freeBytes(Path directory) {
+        try {
+            return Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use the folder " + directory, e);
+        }
+    }
+}

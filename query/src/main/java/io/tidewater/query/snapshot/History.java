@@ -1,0 +1,128 @@
+package io.tidewater.query.snapshot;
+
+import com.google.common.collect.Iterables;
+import io.tidewater.log.BelowFloorException;
+import io.tidewater.log.Chain;
+import io.tidewater.log.DamagedLogException;
+import io.tidewater.log.Entry;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.Watermark;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Span;
+import java.util.List;
+import java.util.Optional;
+import org.pcollections.TreePMap;
+
+/**
+ * One version, and the batches of the metalog that it has not compacted. It is immutable.
+ *
+ * @param compactedSchemas as of the version's last compacted batch
+ * @param served the head's {@code serve_through}
+ * @param servedBatch the last batch that ends at or before it
+ * @param head the last entry read, if the metalog has any
+ */
+record History(
+        MirrorState version,
+        Schemas compactedSchemas,
+        TreePMap<Long, Batch> batches,
+        Watermark served,
+        long servedBatch,
+        Optional<Entry> head) {
+    private static final int ENTRIES_AT_ONCE = 1024;
+
+    record Batch(Span span, Schemas schemas) {}
+
+    /** Reads the metalog from the version to its head. Throws {@link BelowFloorException} if the version is too old. */
+    static History load(MirrorState version, Chain metalog) {
+        Schemas schemas = Schemas.applied(version);
+        for (Span span : version.pending().values()) {
+            schemas = schemas.after(span.schemaChanges());
+        }
+        long compacted = version.compacted().batch();
+        var history = new History(
+                version, schemas, TreePMap.empty(), version.compacted().head(), compacted, Optional.empty());
+        history = history.readOn(metalog);
+        if (history.head.isPresent() || compacted == 0) {
+            return history;
+        }
+        Entry last = metalog.read(compacted, 1).stream()
+                .findFirst()
+                .orElseThrow(() -> new DamagedLogException("Slot %d of the metalog is missing.".formatted(compacted)));
+        return new History(version, schemas, TreePMap.empty(), history.served, compacted, Optional.of(last));
+    }
+
+    /** With the entries up to one that was the head after this call began. */
+    History readOn(Chain metalog) {
+        History history = this;
+        List<Entry> entries;
+        do {
+            entries = history.head.isPresent()
+                    ? metalog.readAfter(history.head.get(), ENTRIES_AT_ONCE)
+                    : metalog.read(history.headBatch() + 1, ENTRIES_AT_ONCE);
+            for (Entry entry : entries) {
+                history = history.plus(entry);
+            }
+        } while (entries.size() == ENTRIES_AT_ONCE);
+        return history;
+    }
+
+    long headBatch() {
+        return batches.isEmpty() ? version.compacted().batch() : batches.lastKey();
+    }
+
+    Watermark end(long batch) {
+        Batch found = batches.get(batch);
+        return found == null ? version.compacted().head() : found.span.end().head();
+    }
+
+    Schemas schemas(long batch) {
+        Batch found = batches.get(batch);
+        return found == null ? compactedSchemas : found.schemas;
+    }
+
+    History plus(Entry entry) {
+        MetalogEntry decoded = MetalogEntry.decode(entry.payload());
+        long headPosition = end(headBatch()).position();
+        if (decoded.after() != headPosition) {
+            throw new DamagedLogException("Slot %d of the metalog starts after position %d, not %d."
+                    .formatted(entry.slot(), decoded.after(), headPosition));
+        }
+        var batch = new Batch(Span.of(entry, decoded), schemas(headBatch()).after(decoded.schemaChanges()));
+        TreePMap<Long, Batch> longer = batches.plus(entry.slot(), batch);
+        // While loading, the first entries still serve less than the version has compacted.
+        Watermark nowServed = decoded.serveThrough() >= served.position() ? decoded.served() : served;
+        long nowServedBatch = servedBatch;
+        for (Batch next : longer.tailMap(servedBatch, false).values()) {
+            if (next.span.end().position() > nowServed.position()) {
+                break;
+            }
+            nowServedBatch++;
+        }
+        return new History(version, compactedSchemas, longer, nowServed, nowServedBatch, Optional.of(entry));
+    }
+
+    /** Whether the served position can be reached from this later version. */
+    boolean canAdopt(MirrorState later) {
+        return later.version() >= version.version() && later.compacted().batch() <= servedBatch;
+    }
+
+    History adopt(MirrorState later) {
+        long compacted = later.compacted().batch();
+        return new History(later, schemas(compacted), batches.tailMap(compacted, false), served, servedBatch, head);
+    }
+
+    MirrorSnapshot served(TableCaches caches) {
+        return snapshot(caches, servedBatch, served, schemas(servedBatch));
+    }
+
+    MirrorSnapshot at(TableCaches caches, long batch) {
+        return snapshot(caches, batch, end(batch), schemas(batch));
+    }
+
+    MirrorSnapshot snapshot(TableCaches caches, long batch, Watermark watermark, Schemas schemas) {
+        Iterable<Span> spans = Iterables.concat(
+                version.pending().values(),
+                Iterables.transform(batches.headMap(batch, true).values(), Batch::span));
+        return new MirrorSnapshot(caches, version, spans, batch, watermark, schemas);
+    }
+}

@@ -1,0 +1,164 @@
+package io.tidewater.query.snapshot;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.log.BelowFloorException;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.query.cache.Storage;
+import io.tidewater.query.snapshot.HeadCheck.NoAnswerException;
+import io.tidewater.table.parquet.MissingFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Mirror} of a query node. {@link #start} gives its jobs threads; a simulation calls {@link #step} instead. */
+public final class MirrorFollower implements Mirror, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorFollower.class);
+    private static final Duration METALOG_PERIOD = Duration.ofMillis(40);
+    private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(250);
+
+    private final Environment environment;
+    private final Follower follower;
+    private final Reads reads;
+    private final Map<String, String> failures = new ConcurrentSkipListMap<>();
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean closed;
+
+    public MirrorFollower(Environment environment, ObjectStore store, UUID mirror, FollowerOptions options) {
+        this.environment = environment;
+        follower = new Follower(environment, store, mirror, options);
+        reads = new Reads(follower, environment, options);
+    }
+
+    /** Returns at once; {@link #report} tells when the logs are loaded. */
+    public static MirrorFollower start(NodeContext context, ObjectStore store) {
+        return new MirrorFollower(context.environment(), store, context.config().id(), FollowerOptions.of(context))
+                .startThreads();
+    }
+
+    public MirrorFollower startThreads() {
+        loop("follow the metalog", () -> {
+            follower.followMetalog(METALOG_PERIOD);
+            environment.sleep(METALOG_PERIOD);
+        });
+        loop("follow the version log", () -> {
+            follower.followVersions();
+            environment.sleep(VERSIONS_PERIOD);
+        });
+        loop("fetch new changes", () -> {
+            CompletableFuture<Void> next =
+                    follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
+            if (!follower.warmBatches()) {
+                environment.await(next, VERSIONS_PERIOD);
+            }
+        });
+        return this;
+    }
+
+    /** One round of every job. A failure of the store ends it early and shows in {@link #report}; others are thrown. */
+    public void step() {
+        try {
+            follower.followMetalog(Duration.ZERO);
+            follower.warmBatches();
+            follower.followVersions();
+            failures.clear();
+        } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
+            failures.put("follow the logs", describe(e));
+        }
+    }
+
+    @Override
+    public Read begin(Database database, ReadOptions options) {
+        return reads.begin(database, options);
+    }
+
+    @Override
+    public Optional<Snapshot> latest(Database database) {
+        return follower.confirmed(database).map(Snapshot.class::cast);
+    }
+
+    @Override
+    public NodeReport report() {
+        List<String> problems = new ArrayList<>();
+        failures.forEach((job, failure) -> problems.add("Cannot %s: %s".formatted(job, failure)));
+        Storage storage = follower.storage();
+        storage.diskProblem().ifPresent(problems::add);
+        Optional<Timeline> timeline = follower.timeline();
+        if (timeline.isEmpty() && problems.isEmpty()) {
+            problems.add("It is loading the mirror's logs from the store.");
+        }
+        Map<String, Number> gauges = new TreeMap<>();
+        timeline.map(Timeline::history)
+                .ifPresent(history -> gauges.put(
+                        Gauges.CAPTURED_POSITION,
+                        history.end(history.headBatch()).position()));
+        follower.confirmed(Database.APPLIED)
+                .ifPresent(applied -> gauges.put(Gauges.APPLIED_POSITION, applied.position()));
+        follower.confirmed(Database.LIVE).ifPresent(live -> {
+            gauges.put(Gauges.LIVE_POSITION, live.position());
+            if (live.freshAsOf().getEpochSecond() > 0) {
+                gauges.put(Gauges.LAG_SECONDS, Math.max(0, reads.staleness(live).toMillis() / 1e3));
+            }
+        });
+        gauges.put("memory_cache_bytes", storage.memory().usedBytes());
+        gauges.put("memory_cache_loads_total", storage.memory().loads());
+        gauges.put("disk_cache_bytes", storage.disk().usedBytes());
+        gauges.put("fetched_bytes_total", storage.bytesFetched());
+        boolean serving = timeline.filter(
+                        now -> now.headCheck(Database.LIVE).sinceConfirmed().compareTo(Reads.LIMIT) < 0)
+                .isPresent();
+        return new NodeReport(serving, false, problems, gauges);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        threads.forEach(Thread::interrupt);
+        threads.forEach(com.google.common.util.concurrent.Uninterruptibles::joinUninterruptibly);
+    }
+
+    private void loop(String job, Runnable round) {
+        threads.add(Thread.ofPlatform().name(job.replace(' ', '-')).daemon().start(() -> {
+            try {
+                while (!closed) {
+                    attempt(job, round);
+                }
+            } catch (CancellationException _) {
+                // Closed during a pause.
+            }
+        }));
+    }
+
+    private void attempt(String job, Runnable round) {
+        try {
+            round.run();
+            failures.remove(job);
+        } catch (RuntimeException e) {
+            if (!closed) {
+                if (failures.put(job, describe(e)) == null) {
+                    boolean expected = e instanceof StoreException || e instanceof NoAnswerException;
+                    LOG.warn("Cannot {}, and will keep trying: {}", job, describe(e), expected ? null : e);
+                }
+                environment.sleep(PAUSE_AFTER_FAILURE);
+            }
+        }
+    }
+
+    private static String describe(RuntimeException e) {
+        String message = java.util.Objects.requireNonNullElse(e.getMessage(), e.toString());
+        return message.endsWith(".") ? message : message + ".";
+    }
+}

@@ -1,0 +1,195 @@
+package io.tidewater.query.snapshot;
+
+import io.tidewater.base.Environment;
+import io.tidewater.query.scan.ReadException;
+import io.tidewater.query.scan.ReadException.Reason;
+import io.tidewater.query.snapshot.HeadCheck.Finding;
+import io.tidewater.query.snapshot.HeadCheck.NoAnswerException;
+import io.tidewater.query.snapshot.HeadCheck.Patience;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Gives each read its snapshot.
+ *
+ * <p>A read serves the {@code serve_through} of an entry that is at least the head at its arrival, and ends only once
+ * that entry is known to exist. So a read that begins after it ends, anywhere, cannot serve less.
+ */
+final class Reads {
+    /** How long a read waits for the store, or for the node to load the logs. */
+    static final Duration LIMIT = Duration.ofSeconds(5);
+
+    /** How long a read that may do without the store waits for it. */
+    private static final Duration LIMIT_WHEN_CUT_OFF = Duration.ofSeconds(1);
+
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    private final Follower follower;
+    private final Environment environment;
+    private final FollowerOptions settings;
+
+    Reads(Follower follower, Environment environment, FollowerOptions settings) {
+        this.follower = follower;
+        this.environment = environment;
+        this.settings = settings;
+    }
+
+    Read begin(Database database, ReadOptions options) {
+        if (!options.whenCutOff()) {
+            return checked(database, options, LIMIT);
+        }
+        boolean mayAnswer = follower.timeline()
+                .filter(timeline -> timeline.headCheck(database).sinceConfirmed().compareTo(LIMIT) < 0)
+                .isPresent();
+        try {
+            if (mayAnswer) {
+                Read read = checked(database, options, LIMIT_WHEN_CUT_OFF);
+                if (read.confirm()) {
+                    return read;
+                }
+            }
+        } catch (ReadException e) {
+            if (e.reason() != Reason.UNAVAILABLE) {
+                throw e;
+            }
+        }
+        return unchecked(database, options);
+    }
+
+    /** How long ago the source was last known to hold nothing beyond the snapshot. */
+    Duration staleness(MirrorSnapshot snapshot) {
+        // While the source is idle, heartbeats refresh live alone.
+        Instant freshAsOf = follower.confirmed(Database.LIVE)
+                .filter(live -> live.position() == snapshot.position())
+                .map(MirrorSnapshot::freshAsOf)
+                .filter(snapshot.freshAsOf()::isBefore)
+                .orElse(snapshot.freshAsOf());
+        return Duration.between(freshAsOf, environment.now());
+    }
+
+    private Read checked(Database database, ReadOptions options, Duration limit) {
+        var patience = new Patience(settings.checkInterval(), limit, options.cancellation());
+        while (true) {
+            Timeline timeline = awaitTimeline(patience);
+            HeadCheck check = timeline.headCheck(database);
+            Finding finding = answered(() -> {
+                if (database == Database.LIVE) {
+                    follower.leaveOldVersion(timeline, patience);
+                }
+                return check.locate(patience);
+            });
+            while (timeline.snapshot(database).position() < options.minPosition()
+                    && timeline.lostBecause().isEmpty()) {
+                options.cancellation().check();
+                if (!environment.await(timeline.nextEntry(), POLL)) {
+                    answered(() -> check.locate(new Patience(limit.dividedBy(20), limit, options.cancellation())));
+                }
+            }
+            MirrorSnapshot snapshot = timeline.snapshot(database);
+            if (timeline.lostBecause().isEmpty()) {
+                Snapshot admitted = admit(snapshot, options);
+                return new CheckedRead(
+                        database, snapshot, admitted, check, check.startConfirming(finding, patience), patience);
+            }
+        }
+    }
+
+    /** Every snapshot that a read has shown was confirmed first, so this one is behind none of this node's. */
+    private Read unchecked(Database database, ReadOptions options) {
+        while (true) {
+            MirrorSnapshot snapshot = follower.confirmed(database).orElseThrow(Reads::starting);
+            if (snapshot.position() >= options.minPosition()) {
+                return new UncheckedRead(admit(snapshot, options));
+            }
+            options.cancellation().check();
+            environment.sleep(POLL);
+        }
+    }
+
+    private Snapshot admit(MirrorSnapshot snapshot, ReadOptions options) {
+        Duration allowed = options.maxStaleness();
+        if (allowed != null && staleness(snapshot).compareTo(allowed) > 0) {
+            throw new ReadException(
+                    Reason.TOO_STALE,
+                    "the data is %.1f s old, and tidewater.max_staleness allows %.1f s"
+                            .formatted(staleness(snapshot).toMillis() / 1e3, allowed.toMillis() / 1e3));
+        }
+        return new ExpiringSnapshot(snapshot, environment, environment.nanoTime(), settings.retention());
+    }
+
+    private Timeline awaitTimeline(Patience patience) {
+        long start = environment.nanoTime();
+        while (true) {
+            Optional<Timeline> timeline = follower.timeline();
+            if (timeline.isPresent()) {
+                return timeline.get();
+            }
+            if (environment.nanoTime() - start > patience.limit().toNanos()) {
+                throw starting();
+            }
+            patience.cancellation().check();
+            environment.sleep(POLL);
+        }
+    }
+
+    private static ReadException starting() {
+        return new ReadException(Reason.UNAVAILABLE, "this query node has not loaded the mirror from the store yet");
+    }
+
+    private static <T> T answered(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (NoAnswerException e) {
+            throw new ReadException(
+                    Reason.UNAVAILABLE, "this query node cannot prove that it is current: " + e.getMessage(), e);
+        }
+    }
+
+    private record UncheckedRead(Snapshot snapshot) implements Read {
+        @Override
+        public boolean confirm() {
+            return true;
+        }
+    }
+
+    private final class CheckedRead implements Read {
+        private final Database database;
+        private final MirrorSnapshot state;
+        private final Snapshot snapshot;
+        private final HeadCheck check;
+        private final Finding finding;
+        private final Patience patience;
+        private volatile boolean confirmed;
+
+        CheckedRead(
+                Database database,
+                MirrorSnapshot state,
+                Snapshot snapshot,
+                HeadCheck check,
+                Finding finding,
+                Patience patience) {
+            this.database = database;
+            this.state = state;
+            this.snapshot = snapshot;
+            this.check = check;
+            this.finding = finding;
+            this.patience = patience;
+        }
+
+        @Override
+        public Snapshot snapshot() {
+            return snapshot;
+        }
+
+        @Override
+        public boolean confirm() {
+            if (!confirmed && answered(() -> check.confirm(finding, patience))) {
+                follower.noteConfirmed(database, state);
+                confirmed = true;
+            }
+            return confirmed;
+        }
+    }
+}

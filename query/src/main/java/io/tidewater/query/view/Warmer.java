@@ -1,0 +1,164 @@
+package io.tidewater.query.view;
+
+import com.google.common.collect.Lists;
+import io.tidewater.base.Environment;
+import io.tidewater.query.cache.CachedBytes;
+import io.tidewater.query.cache.Storage;
+import io.tidewater.query.view.Usage.Need;
+import io.tidewater.table.schema.Column;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Prepares views before they are served, for a limited time. It only does early what a query would do on first touch,
+ * so no answer depends on it.
+ */
+public final class Warmer {
+    private static final int PARALLEL_FETCHES = 12;
+
+    /** Small files this close together in a pack are fetched in one request. */
+    private static final int MAX_GAP_BYTES = 64 << 10;
+
+    /** The share of either cache that one round may fill. */
+    private static final int CACHE_SHARE = 4;
+
+    /** About what a decoded value, with its share of an index, takes. */
+    private static final int BYTES_PER_VALUE = 4;
+
+    /** Masks are kept current for at most this many of a table's newest row groups. */
+    private static final int MAX_MASKED_GROUPS = 4096;
+
+    private final Storage storage;
+    private final Environment environment;
+    private final long deadlineNanos;
+
+    public Warmer(Storage storage, Duration limit) {
+        this.storage = storage;
+        environment = storage.environment();
+        deadlineNanos = environment.nanoTime() + limit.toNanos();
+    }
+
+    /** Brings the files' bytes into the cache. */
+    public void fetch(List<? extends Part> parts) {
+        List<Runnable> requests = new ArrayList<>();
+        Map<String, List<CachedBytes>> packed = new TreeMap<>();
+        long budget = storage.disk().capacityBytes() / CACHE_SHARE;
+        for (Part part : parts) {
+            List<Runnable> missing = part.file().bytes().missingBlocks();
+            if (!missing.isEmpty() && part.file().bytes() instanceof CachedBytes bytes && bytes.size() <= budget) {
+                budget -= bytes.size();
+                if (bytes.size() <= CachedBytes.BLOCK_BYTES) {
+                    packed.computeIfAbsent(bytes.key(), _ -> new ArrayList<>()).add(bytes);
+                } else {
+                    requests.addAll(missing);
+                }
+            }
+        }
+        packed.values().forEach(files -> addRanges(files, requests));
+        run(requests);
+    }
+
+    /** Loads the stored deletes of the target files that queries have opened. */
+    public void fetchDeletes(TableView view) {
+        List<Runnable> requests = new ArrayList<>();
+        for (Part part : view.parts()) {
+            if (part instanceof Part.Target target
+                    && target.file().isOpen()
+                    && target.deletes().stored().isPresent()) {
+                requests.add(target::storedDeletes);
+            }
+        }
+        run(requests);
+    }
+
+    /** Opens new parts of the view, and decodes and indexes the columns that its scans habitually need. */
+    public void decode(TableView view, List<? extends Part> parts) {
+        Map<Need, Long> habits = view.usage().habits();
+        long budget = storage.memory().capacityBytes() / CACHE_SHARE;
+        for (Part part : parts) {
+            if (budget < 0 || isOverdue()) {
+                return;
+            }
+            List<Group> groups = part.groups();
+            for (Column column : view.schema().columns()) {
+                if (reaches(habits, new Need(Need.Kind.VALUES, column.id()), part) && !isOverdue()) {
+                    budget -= (long) BYTES_PER_VALUE * part.rows();
+                    boolean indexed = reaches(habits, new Need(Need.Kind.INDEX, column.id()), part);
+                    groups.forEach(group -> prepare(group, column, indexed));
+                }
+            }
+        }
+    }
+
+    /** Brings the masks that the view's scans habitually need up to its position. */
+    public void mask(TableView view) {
+        Long reach = view.usage().habits().get(Need.MASKS);
+        if (reach == null) {
+            return;
+        }
+        int budget = MAX_MASKED_GROUPS;
+        for (Part part : Lists.newArrayList(view.parts()).reversed()) {
+            if (part.recency() >= reach && part.file().isOpen()) {
+                for (Group group : part.groups()) {
+                    if (budget-- == 0 || isOverdue()) {
+                        return;
+                    }
+                    view.hidden(group);
+                }
+            }
+        }
+    }
+
+    private static boolean reaches(Map<Need, Long> habits, Need need, Part part) {
+        return part.recency() >= habits.getOrDefault(need, Long.MAX_VALUE);
+    }
+
+    private static void prepare(Group group, Column column, boolean indexed) {
+        group.column(column);
+        if (indexed) {
+            group.cached().buildIndex(column);
+        }
+    }
+
+    private void addRanges(List<CachedBytes> files, List<Runnable> requests) {
+        files.sort(Comparator.comparingLong(CachedBytes::offset));
+        for (int first = 0, next = 1; first < files.size(); first = next++) {
+            long start = files.get(first).offset();
+            while (next < files.size()
+                    && files.get(next).offset() - end(files.get(next - 1)) <= MAX_GAP_BYTES
+                    && end(files.get(next)) - start <= CachedBytes.BLOCK_BYTES) {
+                next++;
+            }
+            List<CachedBytes> run = files.subList(first, next);
+            requests.add(() -> {
+                byte[] range = storage.fetch(run.getFirst().key(), start, Math.toIntExact(end(run.getLast()) - start));
+                run.forEach(file -> file.fillFrom(range, start));
+            });
+        }
+    }
+
+    private static long end(CachedBytes file) {
+        return file.offset() + file.size();
+    }
+
+    private void run(List<Runnable> requests) {
+        Queue<Runnable> queue = new ConcurrentLinkedQueue<>(requests);
+        environment.inParallel(Collections.nCopies(Math.min(requests.size(), PARALLEL_FETCHES), queue), shared -> {
+            for (Runnable request; !isOverdue() && (request = shared.poll()) != null; ) {
+                request.run();
+            }
+            return shared;
+        });
+    }
+
+    private boolean isOverdue() {
+        return environment.nanoTime() - deadlineNanos > 0;
+    }
+}
