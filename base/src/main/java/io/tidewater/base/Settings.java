@@ -41,6 +41,14 @@ public final class Settings {
     public static final Setting<OptionalLong> QUERY_DISK_CACHE = automaticBytes(
             "query.disk_cache", "Disk that each query node uses for cached files. `auto` is a share of the free disk.");
 
+    public static final Setting<OptionalLong> QUERY_MEMORY_CACHE = automaticBytes(
+            "query.memory_cache",
+            "Heap that each query node uses for decoded columns, indexes and masks. `auto` is 40% of `query.heap`.");
+    public static final Setting<Duration> QUERY_HEAD_CHECK_INTERVAL = duration(
+            "query.head_check_interval",
+            "10ms",
+            "How often a query node asks the store for the log's head while reads wait for it. Shorter makes reads faster and costs more requests.");
+
     // Query nodes: sessions
     public static final Setting<Long> QUERY_MAX_CONNECTIONS =
             count("query.max_connections", "2000", "Connections that each query node accepts.");

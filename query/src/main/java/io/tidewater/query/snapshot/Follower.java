@@ -1,5 +1,6 @@
 package io.tidewater.query.snapshot;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.query.cache.Storage;
@@ -11,6 +12,7 @@ import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +32,9 @@ final class Follower {
     private static final Duration MAX_WARMING = Duration.ofSeconds(5);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(3);
     private static final int DELETES_SHARE_OF_MEMORY = 16;
+
+    private static final Comparator<MirrorSnapshot> AGE = Comparator.comparingLong(MirrorSnapshot::batch)
+            .thenComparingLong(snapshot -> snapshot.state().version());
 
     private record Loaded(Timeline timeline, Preparation preparation) {}
 
@@ -67,13 +72,7 @@ final class Follower {
     }
 
     synchronized void noteConfirmed(Database database, MirrorSnapshot snapshot) {
-        confirmed.merge(
-                database,
-                snapshot,
-                (old, now) -> now.batch() >= old.batch() && now.version() >= old.version()
-                                || now.batch() > old.batch()
-                        ? now
-                        : old);
+        confirmed.merge(database, snapshot, (old, now) -> AGE.compare(now, old) >= 0 ? now : old);
     }
 
     /** Loads the logs if need be, and checks the metalog's head unless a read has done so within the period. */
@@ -86,7 +85,9 @@ final class Follower {
             return;
         }
         if (old != null) {
-            LOG.warn("Loading both logs again, because {}.", old.timeline.lostBecause().orElseThrow());
+            LOG.warn(
+                    "Loading both logs again, because {}.",
+                    old.timeline.lostBecause().orElseThrow());
             loaded = null;
             old.timeline.caches().release();
         }
@@ -108,14 +109,15 @@ final class Follower {
             return;
         }
         Timeline timeline = now.timeline;
+        long foundNanos = environment.nanoTime();
         newestVersion(timeline, UNHURRIED).ifPresent(version -> {
             try {
                 if (!sameFiles(version, timeline.history().version())) {
-                    Duration limit = com.google.common.collect.Comparators.min(MAX_WARMING, retention.dividedBy(4));
+                    Duration limit = Comparators.min(MAX_WARMING, retention.dividedBy(4));
                     now.preparation.warmVersion(version, limit);
                 }
             } finally {
-                timeline.adopt(version);
+                timeline.adopt(version, foundNanos);
             }
         });
         if (environment.nanoTime() - sweptNanos > SWEEP_INTERVAL.toNanos()) {
@@ -132,14 +134,16 @@ final class Follower {
 
     /** After a long pause, the files of the version that {@code live} stands on may be gone, so a read cannot wait for warming. */
     void leaveOldVersion(Timeline timeline, Patience patience) {
-        if (timeline.sinceAdoption().compareTo(retention.dividedBy(2)) > 0) {
-            newestVersion(timeline, patience).ifPresent(timeline::adopt);
+        if (timeline.versionAge().compareTo(retention.dividedBy(2)) > 0) {
+            long foundNanos = environment.nanoTime();
+            newestVersion(timeline, patience).ifPresent(version -> timeline.adopt(version, foundNanos));
         }
     }
 
     /** The head of the version log, confirmed, with the metalog read far enough to adopt it. */
     private Optional<MirrorState> newestVersion(Timeline timeline, Patience patience) {
-        Optional<MirrorState> version = check(timeline, Database.APPLIED, patience).map(MirrorSnapshot::state);
+        Optional<MirrorState> version =
+                check(timeline, Database.APPLIED, patience).map(MirrorSnapshot::state);
         if (version.isPresent() && !timeline.history().canAdopt(version.get())) {
             check(timeline, Database.LIVE, patience);
         }
@@ -163,6 +167,7 @@ final class Follower {
     }
 
     private Optional<Loaded> current() {
-        return Optional.ofNullable(loaded).filter(now -> now.timeline.lostBecause().isEmpty());
+        return Optional.ofNullable(loaded)
+                .filter(now -> now.timeline.lostBecause().isEmpty());
     }
 }

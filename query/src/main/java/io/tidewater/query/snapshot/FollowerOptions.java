@@ -30,7 +30,8 @@ public record FollowerOptions(
         return new FollowerOptions(
                 context.get(Settings.QUERY_MEMORY_CACHE)
                         .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
-                context.get(Settings.QUERY_DISK_CACHE).orElseGet(() -> (long) (freeBytes(dataDir) * SHARE_OF_FREE_DISK)),
+                context.get(Settings.QUERY_DISK_CACHE)
+                        .orElseGet(() -> (long) (freeBytes(dataDir) * SHARE_OF_FREE_DISK)),
                 dataDir.resolve("cache"),
                 context.get(Settings.TABLES_RETENTION),
                 context.get(Settings.QUERY_HEAD_CHECK_INTERVAL));

@@ -1,5 +1,6 @@
 package io.tidewater.query.snapshot;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeContext;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -127,7 +129,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     public void close() {
         closed = true;
         threads.forEach(Thread::interrupt);
-        threads.forEach(com.google.common.util.concurrent.Uninterruptibles::joinUninterruptibly);
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
     }
 
     private void loop(String job, Runnable round) {
@@ -158,7 +160,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     }
 
     private static String describe(RuntimeException e) {
-        String message = java.util.Objects.requireNonNullElse(e.getMessage(), e.toString());
+        String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
         return message.endsWith(".") ? message : message + ".";
     }
 }

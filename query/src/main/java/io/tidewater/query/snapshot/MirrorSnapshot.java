@@ -10,6 +10,7 @@ import io.tidewater.query.view.LocalSegments;
 import io.tidewater.query.view.Part;
 import io.tidewater.query.view.TableCache;
 import io.tidewater.query.view.TableView;
+import io.tidewater.query.view.Usage;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
@@ -65,8 +66,8 @@ final class MirrorSnapshot implements Snapshot {
         return batch;
     }
 
-    long version() {
-        return version.version();
+    MirrorState state() {
+        return version;
     }
 
     /** It holds every commit that the source acknowledged before this time. */
@@ -173,7 +174,11 @@ final class MirrorSnapshot implements Snapshot {
                     pending.add(
                             whole || step.lastPosition() <= position()
                                     ? part
-                                    : LocalSegments.trimmed(part, schema, position(), caches.storage().memory()));
+                                    : LocalSegments.trimmed(
+                                            part,
+                                            schema,
+                                            position(),
+                                            caches.storage().memory()));
                 } else {
                     targets = List.of();
                     pending.clear();
@@ -191,7 +196,7 @@ final class MirrorSnapshot implements Snapshot {
             steps(span, tableId).forEach(step -> parts.add(cache.feedPart(step)));
         }
         // Reading history says nothing about what the table's own scans need.
-        var usage = new io.tidewater.query.view.Usage(caches.storage().environment());
+        var usage = new Usage(caches.storage().environment());
         return new TableView(schemas.table(tableId), usage, batch, batch, parts, List.of());
     }
 

@@ -40,10 +40,12 @@ final class Preparation {
         prepare(
                 warmer,
                 views,
-                Lists.transform(views, view -> view.pending().stream()
-                        .filter(part -> part.through() > after)
-                        .map(Part.class::cast)
-                        .toList()));
+                Lists.transform(
+                        views,
+                        view -> view.pending().stream()
+                                .filter(part -> part.through() > after)
+                                .map(Part.class::cast)
+                                .toList()));
         mask(warmer, history, Math.max(after + 1, history.servedBatch()));
         return true;
     }

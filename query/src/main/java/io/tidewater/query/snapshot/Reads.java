@@ -41,7 +41,8 @@ final class Reads {
             return checked(database, options, LIMIT);
         }
         boolean mayAnswer = follower.timeline()
-                .filter(timeline -> timeline.headCheck(database).sinceConfirmed().compareTo(LIMIT) < 0)
+                .filter(timeline ->
+                        timeline.headCheck(database).sinceConfirmed().compareTo(LIMIT) < 0)
                 .isPresent();
         try {
             if (mayAnswer) {

@@ -7,6 +7,7 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.VersionEntry;
 import io.tidewater.table.state.VersionReader;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * overtakes the node, the whole timeline is dropped, caches included, since its last entries may have been forgeries.
  */
 final class Timeline {
+    private final Environment environment;
     private final TableCaches caches;
     private final HeadCheck metalog;
     private final HeadCheck versions;
@@ -24,10 +26,13 @@ final class Timeline {
     private volatile MirrorSnapshot live;
     private volatile MirrorSnapshot applied;
     private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
+    private volatile long adoptedNanos;
     private Schemas appliedSchemas;
 
     Timeline(VersionReader reader, Chain metalogChain, TableCaches caches, Environment environment) {
+        this.environment = environment;
         this.caches = caches;
+        adoptedNanos = environment.nanoTime();
         newestVersion = reader.poll();
         history = History.load(newestVersion, metalogChain);
         live = history.served(caches);
@@ -71,11 +76,17 @@ final class Timeline {
     }
 
     /** Serves {@code live} from a confirmed version, if it can. The position stays as it is. */
-    synchronized void adopt(MirrorState version) {
+    synchronized void adopt(MirrorState version, long foundNanos) {
         if (history.canAdopt(version)) {
             history = history.adopt(version);
             live = history.served(caches);
+            adoptedNanos = foundNanos;
         }
+    }
+
+    /** How long ago the version that {@code live} stands on was known to be the newest. */
+    Duration versionAge() {
+        return Duration.ofNanos(environment.nanoTime() - adoptedNanos);
     }
 
     private synchronized void followBatch(Entry entry) {

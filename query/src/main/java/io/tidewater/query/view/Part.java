@@ -3,12 +3,12 @@ package io.tidewater.query.view;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.vector.Mask;
-import java.util.List;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.Deletes;
+import io.tidewater.table.vector.Mask;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A file in the role that it has in a view. */
 public sealed interface Part extends Statistics {

@@ -91,13 +91,15 @@ public final class TableCache {
     }
 
     public synchronized List<Part> targetParts(Map<Long, TargetFile> targetFiles) {
-        return targets.get(targetFiles, () -> targetFiles.values().stream()
-                .<Part>map(target -> new Part.Target(
-                        file(target.file()),
-                        target.deletes(),
-                        vectors,
-                        target.lineage().lastPosition()))
-                .toList());
+        return targets.get(
+                targetFiles,
+                () -> targetFiles.values().stream()
+                        .<Part>map(target -> new Part.Target(
+                                file(target.file()),
+                                target.deletes(),
+                                vectors,
+                                target.lineage().lastPosition()))
+                        .toList());
     }
 
     public synchronized List<Part> feedParts(Feed feed) {

@@ -11,6 +11,7 @@ import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,7 @@ public final class TableView {
             return hidden;
         }
         long[] hidden = hideRewritten(group, known.hidden(), known.through());
-        boolean unchanged = java.util.Arrays.equals(hidden, known.hidden());
+        boolean unchanged = Arrays.equals(hidden, known.hidden());
         history.add(new MaskHistory.Resolved(unchanged ? known.from() : batch, batch, hidden));
         return hidden;
     }
