@@ -53,7 +53,7 @@ public final class TestNodes {
         Files.write(file, bytes);
     }
 
-    private static int freePorts() {
+    static int freePorts() {
         while (true) {
             int first = NEXT_PORT.getAndAdd(NodeSpec.PORTS);
             if (IntStream.range(first, first + NodeSpec.PORTS).allMatch(TestNodes::isFree)) {

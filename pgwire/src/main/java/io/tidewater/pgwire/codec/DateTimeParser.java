@@ -76,7 +76,7 @@ final class DateTimeParser {
                 readNumericField();
             } else if ((c == '+' || c == '-') && (time != UNSET || hasDate())) {
                 readOffset();
-            } else if (c == '-' && (month != UNSET || day != UNSET)) {
+            } else if (c == '-' && (year != UNSET || month != UNSET || day != UNSET)) {
                 at++; // As in 9-Mar-2024.
             } else {
                 readWord();

@@ -69,7 +69,7 @@ final class IntervalParser {
             return parser.read();
         } catch (ArithmeticException | NumberFormatException e) {
             throw new PgException(
-                    SqlState.DATETIME_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"", e);
+                    SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"", e);
         }
     }
 

@@ -173,7 +173,7 @@ final class Numerics {
         if (!Strings.isDigit(text[end - 1])) {
             int sign = text[start] == 'N' ? 0xc000 : text[start] == '-' ? 0xf000 : 0xd000;
             out.truncate(start);
-            out.putLong((long) sign << 16);
+            out.putLong(((long) sign << 16) | (sign == 0xc000 ? 0 : 32)); // PostgreSQL gives the infinities this scale.
             return;
         }
         boolean negative = text[start] == '-';

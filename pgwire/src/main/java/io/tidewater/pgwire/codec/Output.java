@@ -68,7 +68,8 @@ final class Output {
             Strings.formatUuid(bytes, from, out);
         } else if (base == PgType.TIMESTAMPTZ_ARRAY) {
             // Stored text carries the offsets of whoever wrote it.
-            out.putText(Codecs.normalize(Strings.trimmed(bytes, from, to), type, zone));
+            PgArray array = PgArray.parse(Strings.trimmed(bytes, from, to));
+out.putText(array.normalized(DataType.of(base.element()), zone).toString());
         } else {
             out.put(bytes, from, to - from);
         }

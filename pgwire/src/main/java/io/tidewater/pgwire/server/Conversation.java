@@ -168,7 +168,7 @@ final class Conversation {
             Prepared statement = names.statement(in.readString());
             out.parameterDescription(statement.parameterTypes());
             out.rowDescription(
-                    statement.fields(), new boolean[statement.fields().size()]);
+                    statement.describe(), new boolean[statement.fields().size()]);
         } else {
             portals.describe(names.portal(in.readString()));
         }

@@ -1,0 +1,179 @@
+package io.tidewater.pgwire.server;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.tidewater.pgwire.codec.Codecs;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.Field;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Optional;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.RowWriter;
+import java.util.concurrent.Semaphore;
+import io.tidewater.pgwire.SqlState;
+import java.util.function.Supplier;
+import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgwire.session.TransactionMode;
+import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.Values;
+import static com.google.common.base.Preconditions.checkState;
+
+/** A backend with one table, {@code notes(id bigint, body text)}, and a few statements that exercise the server. */
+final class ScratchBackend implements Backend {
+    static final String PASSWORD = "pässword";
+    static final List<Field> NOTE_FIELDS = List.of(Field.of("id", PgType.INT8), Field.of("body", PgType.TEXT));
+
+    private static final ScramVerifier VERIFIER = ScramVerifier.parse(ScramVerifier.forPassword(PASSWORD).encoded());
+
+    final List<List<String>> notes = new CopyOnWriteArrayList<>();
+    final AtomicInteger openResults = new AtomicInteger();
+    final AtomicInteger openSessions = new AtomicInteger();
+    final Semaphore waiting = new Semaphore(0);
+    volatile List<Field> noteFields = NOTE_FIELDS;
+    volatile boolean neverWrites;
+
+    @Override
+    public Optional<ScramVerifier> verifier(String user) {
+        return user.equals("ann") ? Optional.of(VERIFIER) : Optional.empty();
+    }
+
+    @Override
+    public Session open(Client client) {
+        openSessions.incrementAndGet();
+        return new ScratchSession(client);
+    }
+
+    private record Plan(List<PgType> parameterTypes, Supplier<List<Field>> columns, Function<Values, Result> body) implements Statement {
+        @Override
+        public List<Field> fields() {
+            return columns.get();
+        }
+
+        @Override
+        public Result execute(Values parameters) {
+            return body.apply(parameters);
+        }
+    }
+
+    private final class ScratchSession implements Session {
+        private final Client client;
+        private final Semaphore woken = new Semaphore(0);
+        private List<List<String>> written;
+
+        ScratchSession(Client client) {
+            this.client = client;
+        }
+
+        @Override
+        public Statement prepare(String sql, List<PgType> declared) {
+            Optional<Statement> probe = DriverQueries.prepare(sql, client, this);
+            if (probe.isPresent()) {
+                return probe.get();
+            }
+            TokenCursor tokens = TokenCursor.of(sql);
+            return switch (tokens.next().text()) {
+                case "insert" -> new Plan(declared.isEmpty() ? List.of(PgType.INT8, PgType.TEXT) : declared, List::of, row -> {
+                    insert(row);
+                    return Result.Done.inserted(1);
+                });
+                case "table" -> new Plan(List.of(), () -> noteFields, _ -> Result.Rows.ofText(notes));
+                case "echo" -> echo(TypeNames.parse(tokens), declared);
+                case "count" -> new Plan(List.of(), () -> NOTE_FIELDS.subList(0, 1), _ -> endless());
+                case "wait" -> new Plan(List.of(), List::of, _ -> awaitCancel());
+                case "copy" -> copy(tokens);
+                default -> throw tokens.syntaxError();
+            };
+        }
+
+        private void insert(Values row) {
+            var id = new Datum();
+            row.read(0, DataType.of(PgType.INT8), id);
+            written.add(Arrays.asList(Long.toString(id.asLong()), row.text(1)));
+        }
+
+        private Statement echo(DataType type, List<PgType> declared) {
+            return new Plan(declared, () -> List.of(new Field("echo", type)), parameters -> {
+                var value = new Datum();
+                parameters.read(0, type, value);
+                return Result.Rows.ofText(List.of(List.of(Codecs.format(type, value, client.settings().zone()))));
+            });
+        }
+
+        private Statement copy(TokenCursor tokens) {
+            tokens.expectKeyword("notes");
+            boolean in = tokens.acceptKeywords("from", "stdin") || !tokens.acceptKeywords("to", "stdout");
+            CopyOptions options = CopyOptions.parse(tokens);
+            return new Plan(List.of(), List::of, _ -> in
+                    ? new Result.CopyIn(NOTE_FIELDS, options, this::insert)
+                    : new Result.CopyOut(NOTE_FIELDS, options, Result.Rows.ofText(notes)));
+        }
+
+        private Result endless() {
+            openResults.incrementAndGet();
+            return new Result.Rows() {
+                private long count;
+
+                @Override
+                public boolean next(RowWriter row) {
+                    row.writeLong(++count);
+                    return true;
+                }
+
+                @Override
+                public void close() {
+                    openResults.decrementAndGet();
+                }
+            };
+        }
+
+        private Result awaitCancel() {
+            waiting.release();
+            woken.acquireUninterruptibly();
+            client.checkCancelled();
+            throw new IllegalStateException("Woken without a cancel");
+        }
+
+        @Override
+        public void begin(TransactionMode mode) {
+            checkState(written == null, "Already in a transaction");
+            written = new ArrayList<>();
+        }
+
+        @Override
+        public void commit() {
+            List<List<String>> rows = written;
+            rollback();
+            if (rows.stream().anyMatch(row -> row.getFirst().equals("-1"))) {
+                throw new PgException(SqlState.INSUFFICIENT_RESOURCES, "refused at commit");
+            }
+            notes.addAll(rows);
+        }
+
+        @Override
+        public void rollback() {
+            checkState(written != null, "Not in a transaction");
+            written = null;
+        }
+
+        @Override
+        public boolean neverWrites() {
+            return neverWrites;
+        }
+
+        @Override
+        public void cancel() {
+            woken.release();
+        }
+
+        @Override
+        public void close() {
+            openSessions.decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.tidewater.testkit;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.nio.file.StandardOpenOption;
+import java.io.UncheckedIOException;
+
+/** A real PostgreSQL on loopback, in a temporary folder, with logical decoding on and otherwise default settings. */
+public final class TestPostgres implements AutoCloseable {
+    public static final String USER = "postgres";
+
+    private static final String UNPRIVILEGED_USER = "nobody";
+    private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+    private final Path programs;
+    private final Path folder;
+    private final int port = TestNodes.freePorts();
+    private final AtomicInteger databases = new AtomicInteger();
+
+    private TestPostgres(Path programs, Path folder) {
+        this.programs = programs;
+        this.folder = folder;
+    }
+
+    /** @param version 15 or 18 */
+    public static TestPostgres start(int version, String... settings) {
+        try {
+            Path programs = version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version);
+            var server = new TestPostgres(programs, Files.createTempDirectory("tidewater-postgres"));
+            server.create(settings);
+            server.start();
+            return server;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void create(String... settings) throws IOException {
+        if (IS_ROOT) { // PostgreSQL refuses to run as root.
+            Programs.run(List.of("chown", UNPRIVILEGED_USER, folder.toString()));
+        }
+        runAsOwner("initdb", "-D", data(), "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
+        List<String> lines = new ArrayList<>(List.of(
+                "listen_addresses = '127.0.0.1'", "port = " + port, "unix_socket_directories = ''", "wal_level = logical", "fsync = off"));
+        lines.addAll(List.of(settings));
+        Files.write(Path.of(data(), "postgresql.conf"), lines, StandardOpenOption.APPEND);
+    }
+
+    public int port() {
+        return port;
+    }
+
+    /** A libpq URL. */
+    public String url(String database) {
+        return "postgresql://%s@127.0.0.1:%d/%s".formatted(USER, port, database);
+    }
+
+    /** Needs the JDBC driver on the class path. */
+    public Connection connect(String database) throws SQLException {
+        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/%s".formatted(port, database), USER, "");
+    }
+
+    /** Creates an empty database and returns its name. */
+    public String createDatabase() {
+        String name = "test_" + databases.incrementAndGet();
+        client("psql", "-X", "-c", "CREATE DATABASE " + name, url("postgres"));
+        return name;
+    }
+
+    /** Runs one of PostgreSQL's client programs, and returns what it printed. */
+    public String client(String program, String... arguments) {
+        return Programs.run(command(List.of(), program, arguments));
+    }
+
+    public void start() {
+        runAsOwner("pg_ctl", "start", "-w", "-D", data(), "-l", folder.resolve("log").toString());
+    }
+
+    /** Stops without a checkpoint, so that the next start recovers from the log. */
+    public void crash() {
+        runAsOwner("pg_ctl", "stop", "-w", "-D", data(), "-m", "immediate");
+    }
+
+    /** Keeps a copy of the stopped server's disk. */
+    public void backUp() {
+        copy(data(), data() + ".backup");
+    }
+
+    /** Replaces the stopped server's disk with that copy. */
+    public void restore() {
+        copy(data() + ".backup", data());
+    }
+
+    private static void copy(String from, String to) {
+        Programs.run(List.of("rm", "-rf", to));
+        Programs.run(List.of("cp", "-a", from, to));
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (Files.exists(Path.of(data(), "postmaster.pid"))) {
+            crash();
+        }
+        TestNodes.wipe(folder);
+    }
+
+    private String data() {
+        return folder.resolve("data").toString();
+    }
+
+    private void runAsOwner(String program, String... arguments) {
+        Programs.run(command(IS_ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of(), program, arguments));
+    }
+
+    private List<String> command(List<String> prefix, String program, String... arguments) {
+        List<String> command = new ArrayList<>(prefix);
+        command.add(programs.resolve(program).toString());
+        command.addAll(List.of(arguments));
+        return command;
+    }
+}
