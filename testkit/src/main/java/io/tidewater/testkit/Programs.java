@@ -1,12 +1,13 @@
 package io.tidewater.testkit;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 
 /** Runs the outside programs that tests need. {@code .ci/install-tools} installs them. */
 public final class Programs {
@@ -14,7 +15,8 @@ public final class Programs {
 
     /** The folder of the programs that were installed under this name. */
     public static Path installed(String name) {
-        Path folder = Path.of(System.getProperty("tidewater.root", "."), ".tools", name, "bin").toAbsolutePath();
+        Path folder = Path.of(System.getProperty("tidewater.root", "."), ".tools", name, "bin")
+                .toAbsolutePath();
         checkState(Files.isDirectory(folder), "%s is missing: run .ci/install-tools", folder);
         return folder;
     }

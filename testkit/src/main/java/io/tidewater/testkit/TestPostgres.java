@@ -1,16 +1,16 @@
 package io.tidewater.testkit;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.nio.file.StandardOpenOption;
-import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real PostgreSQL on loopback, in a temporary folder, with logical decoding on and otherwise default settings. */
 public final class TestPostgres implements AutoCloseable {
@@ -32,7 +32,8 @@ public final class TestPostgres implements AutoCloseable {
     /** @param version 15 or 18 */
     public static TestPostgres start(int version, String... settings) {
         try {
-            Path programs = version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version);
+            Path programs =
+                    version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version);
             var server = new TestPostgres(programs, Files.createTempDirectory("tidewater-postgres"));
             server.create(settings);
             server.start();
@@ -48,7 +49,11 @@ public final class TestPostgres implements AutoCloseable {
         }
         runAsOwner("initdb", "-D", data(), "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
         List<String> lines = new ArrayList<>(List.of(
-                "listen_addresses = '127.0.0.1'", "port = " + port, "unix_socket_directories = ''", "wal_level = logical", "fsync = off"));
+                "listen_addresses = '127.0.0.1'",
+                "port = " + port,
+                "unix_socket_directories = ''",
+                "wal_level = logical",
+                "fsync = off"));
         lines.addAll(List.of(settings));
         Files.write(Path.of(data(), "postgresql.conf"), lines, StandardOpenOption.APPEND);
     }
@@ -80,7 +85,14 @@ public final class TestPostgres implements AutoCloseable {
     }
 
     public void start() {
-        runAsOwner("pg_ctl", "start", "-w", "-D", data(), "-l", folder.resolve("log").toString());
+        runAsOwner(
+                "pg_ctl",
+                "start",
+                "-w",
+                "-D",
+                data(),
+                "-l",
+                folder.resolve("log").toString());
     }
 
     /** Stops without a checkpoint, so that the next start recovers from the log. */
@@ -116,7 +128,8 @@ public final class TestPostgres implements AutoCloseable {
     }
 
     private void runAsOwner(String program, String... arguments) {
-        Programs.run(command(IS_ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of(), program, arguments));
+        Programs.run(
+                command(IS_ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of(), program, arguments));
     }
 
     private List<String> command(List<String> prefix, String program, String... arguments) {

@@ -69,7 +69,7 @@ final class Output {
         } else if (base == PgType.TIMESTAMPTZ_ARRAY) {
             // Stored text carries the offsets of whoever wrote it.
             PgArray array = PgArray.parse(Strings.trimmed(bytes, from, to));
-out.putText(array.normalized(DataType.of(base.element()), zone).toString());
+            out.putText(array.normalized(DataType.of(base.element()), zone).toString());
         } else {
             out.put(bytes, from, to - from);
         }

@@ -1,42 +1,42 @@
 package io.tidewater.pgwire.codec;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.sql.Connection;
-import io.tidewater.pgwire.copy.CopyOptions;
-import io.tidewater.pgwire.copy.CopyReader;
-import io.tidewater.pgwire.copy.CopyWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.Field;
-import java.util.HexFormat;
-import java.time.Instant;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgwire.copy.CopyReader;
+import io.tidewater.pgwire.copy.CopyWriter;
 import io.tidewater.pgwire.sql.Quoting;
-import java.util.Random;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import com.google.common.base.Splitter;
-import java.io.StringReader;
-import java.io.StringWriter;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import io.tidewater.testkit.TestPostgres;
 import io.tidewater.pgwire.sql.TokenCursor;
 import io.tidewater.pgwire.sql.TypeNames;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.tidewater.testkit.TestPostgres;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
 import java.time.ZoneId;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -75,16 +75,20 @@ class CodecsAgainstPostgresTest {
     void booleansAndIntegers() throws SQLException {
         compare("bool", "t|f| TRUE |fal|y|n|on|of|o|1|0|2||truex");
         for (String type : List.of("int2", "int4", "int8")) {
-            compare(type, "0|-0|+7| 12 |32767|32768|-32768|-32769|2147483648|-2147483648|9223372036854775807"
-                    + "|9223372036854775808|-9223372036854775808|-9223372036854775809|18446744073709551617||-|1.5|1 2|x");
+            compare(
+                    type,
+                    "0|-0|+7| 12 |32767|32768|-32768|-32769|2147483648|-2147483648|9223372036854775807"
+                            + "|9223372036854775808|-9223372036854775808|-9223372036854775809|18446744073709551617||-|1.5|1 2|x");
         }
     }
 
     @Test
     void floats() throws SQLException {
         for (String type : List.of("float4", "float8")) {
-            compare(type, "0|-0|1|100000|1000000|1234567|1e15|1e14|1e23|0.0001|0.00001|.5|5.|nan|-inf|+Infinity|4.9e-324|1e-45"
-                    + "|1e-400|1e39|1e309|3.4028235e38|1.7976931348623157e308|33554450|9007199254740993|1f|1e||2e-323");
+            compare(
+                    type,
+                    "0|-0|1|100000|1000000|1234567|1e15|1e14|1e23|0.0001|0.00001|.5|5.|nan|-inf|+Infinity|4.9e-324|1e-45"
+                            + "|1e-400|1e39|1e309|3.4028235e38|1.7976931348623157e308|33554450|9007199254740993|1f|1e||2e-323");
         }
         for (int i = 0; i < 1500; i++) {
             compare("float8", Double.toString(Double.longBitsToDouble(random.nextLong())));
@@ -97,8 +101,18 @@ class CodecsAgainstPostgresTest {
     void numerics() throws SQLException {
         compare("numeric", "NaN|inf|-Infinity|1e131072|1e-16384|0e5|1e100|1e-100");
         compare("numeric(50,2)", "NaN|Infinity");
-        for (String type : List.of("numeric", "numeric(5,2)", "numeric(4,4)", "numeric(18,0)", "numeric(18,7)", "numeric(38,10)", "numeric(3,-2)", "numeric(2,5)")) {
-            compare(type, "0|-0.00|.5|-.005|5.|999.995|999.994|+1e2| 1E-2 |10000|0.0001|999999999999999999|1.2.3|.|-||1e");
+        for (String type : List.of(
+                "numeric",
+                "numeric(5,2)",
+                "numeric(4,4)",
+                "numeric(18,0)",
+                "numeric(18,7)",
+                "numeric(38,10)",
+                "numeric(3,-2)",
+                "numeric(2,5)")) {
+            compare(
+                    type,
+                    "0|-0.00|.5|-.005|5.|999.995|999.994|+1e2| 1E-2 |10000|0.0001|999999999999999999|1.2.3|.|-||1e");
             for (int i = 0; i < 200; i++) {
                 var value = new BigDecimal(new BigInteger(random.nextInt(1, 100), random), random.nextInt(-4, 22));
                 compare(type, (i % 2 == 0 ? value : value.negate()).toPlainString());
@@ -112,11 +126,15 @@ class CodecsAgainstPostgresTest {
         compare("varchar(3)", "|abc|żół|ab     ");
         compare("char(3)", "|é|abc  ");
         compare("bytea", "|abc|\\x|\\x00fF 10|\\x0|\\xzz|a\\\\b\\001\\377|\\400|\\9");
-        compare("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{A0EEBC999C0B4EF8BB6D6BB9BD380A11}|a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11"
-                + "|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a1|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11-|a0-eebc999c0b4ef8bb6d6bb9bd380a11|");
+        compare(
+                "uuid",
+                "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{A0EEBC999C0B4EF8BB6D6BB9BD380A11}|a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11"
+                        + "|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a1|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11-|a0-eebc999c0b4ef8bb6d6bb9bd380a11|");
         for (String type : List.of("json", "jsonb")) {
-            compare(type, "{\"b\": 1,\"aa\":[1e2, -0, 1.50,null],\"b\":true, \"\":{}}| \"\\u00e9\\n\\u0001\\/\\ud83c\\udf0a\" |[]|1 2|[1,]|{a:1}|01|| |nul"
-                    + "|[\"\\x\"]|\ufeff1|\"\\u0000\"|[1.]|\"a\tb\"|[");
+            compare(
+                    type,
+                    "{\"b\": 1,\"aa\":[1e2, -0, 1.50,null],\"b\":true, \"\":{}}| \"\\u00e9\\n\\u0001\\/\\ud83c\\udf0a\" |[]|1 2|[1,]|{a:1}|01|| |nul"
+                            + "|[\"\\x\"]|\ufeff1|\"\\u0000\"|[1.]|\"a\tb\"|[");
         }
     }
 
@@ -125,15 +143,22 @@ class CodecsAgainstPostgresTest {
     void datesAndTimes(String zoneName) throws SQLException {
         useZone(zoneName);
         for (String type : List.of("date", "timestamp", "timestamptz", "timestamptz(2)")) {
-            compare(type, "infinity|-infinity|epoch|2024-02-29|2023-02-29|2024-13-01|0000-01-01|0001-01-01|0044-03-15 BC|0044-03-15 BC +00"
-                    + "|4714-11-25 BC|4714-11-20 BC|1582-10-10|20240309|3/9/2024|2024/3/9|March 9, 2024|9 mar 2024|9-Mar-2024|2024-Mar-09"
-                    + "|2024-03-10 02:30|2024-11-03 01:30|2024-03-09T01:02:03Z|2024-03-09 24:00|2024-03-09 25:00|2024-03-09 23:59:60"
-                    + "|1999-12-31 23:59:59.995|2024-03-09 01:02:03.1234565|2024-03-09 1:02 PM|2024-03-09 12:00 am|2024-07-09 10:00 EST"
-                    + "|2024-03-09 10:00+0530|2024-03-09 10:00 -08|2024-03-09 10:00:00+05:30:15|2024-03-09 10:00+16|20240309T010203"
-                    + "|2024-03-09 10:00 Europe/Paris|2024-03-09 10:00 UTC+2|2024-03-09 10:00 Mars/Olympus|1800-01-01 00:00Z"
-                    + "|0100-01-01 10:00:00+01 BC|200000-07-01|5874898-01-01|2024-03|x|");
+            compare(
+                    type,
+                    "infinity|-infinity|epoch|2024-02-29|2023-02-29|2024-13-01|0000-01-01|0001-01-01|0044-03-15 BC|0044-03-15 BC +00"
+                            + "|4714-11-25 BC|4714-11-20 BC|1582-10-10|20240309|3/9/2024|2024/3/9|March 9, 2024|9 mar 2024|9-Mar-2024|2024-Mar-09"
+                            + "|2024-03-10 02:30|2024-11-03 01:30|2024-03-09T01:02:03Z|2024-03-09 24:00|2024-03-09 25:00|2024-03-09 23:59:60"
+                            + "|1999-12-31 23:59:59.995|2024-03-09 01:02:03.1234565|2024-03-09 1:02 PM|2024-03-09 12:00 am|2024-07-09 10:00 EST"
+                            + "|2024-03-09 10:00+0530|2024-03-09 10:00 -08|2024-03-09 10:00:00+05:30:15|2024-03-09 10:00+16|20240309T010203"
+                            + "|2024-03-09 10:00 Europe/Paris|2024-03-09 10:00 UTC+2|2024-03-09 10:00 Mars/Olympus|1800-01-01 00:00Z"
+                            + "|0100-01-01 10:00:00+01 BC|200000-07-01|5874898-01-01|2024-03|x|");
             for (int i = 0; i < 60; i++) {
-                compare(type, Instant.ofEpochSecond(random.nextLong(-3_000_000_000L, 5_000_000_000L), random.nextInt(1_000_000) * 1000L).toString());
+                compare(
+                        type,
+                        Instant.ofEpochSecond(
+                                        random.nextLong(-3_000_000_000L, 5_000_000_000L),
+                                        random.nextInt(1_000_000) * 1000L)
+                                .toString());
             }
         }
         compare("time", "0:00|24:00|24:00:01|04:05:06.789|040506|4:05 PM|04:05:06-08|2024-03-09 04:05|12|04:60");
@@ -141,15 +166,19 @@ class CodecsAgainstPostgresTest {
 
     @Test
     void intervals() throws SQLException {
-        compare("interval", "0|1|1 day|-1 days|1 year 2 mons 3 days 04:05:06.7|-1 year -2 mons +3 days -04:05:06|-1 mons 1 day|1.5 years|1.75 months"
-                + "|1.5 weeks|-0.5 days|90 min|1h30m|@ 1 day 2 hours ago|1-2|-1-2 3 4:05|100:00|-0:00:01.5|2:03.4|P1Y2M3DT4H5M6.5S|P2W|PT-1M"
-                + "|3 decades 1 century|5 ms 7 us|1 day 1 day|1 fortnight||1:60|3000000000 days");
+        compare(
+                "interval",
+                "0|1|1 day|-1 days|1 year 2 mons 3 days 04:05:06.7|-1 year -2 mons +3 days -04:05:06|-1 mons 1 day|1.5 years|1.75 months"
+                        + "|1.5 weeks|-0.5 days|90 min|1h30m|@ 1 day 2 hours ago|1-2|-1-2 3 4:05|100:00|-0:00:01.5|2:03.4|P1Y2M3DT4H5M6.5S|P2W|PT-1M"
+                        + "|3 decades 1 century|5 ms 7 us|1 day 1 day|1 fortnight||1:60|3000000000 days");
     }
 
     @Test
     void arrays() throws SQLException {
         useZone("Asia/Kolkata");
-        compare("int4[]", "{}| { 1 , NULL,\"3\" } |{{1,2},{3,4}}|[0:1]={1,2}|[2][-1:-1]={{1},{2}}|[0:2]={1,2}|{{1},{2,3}}|{1,}|{1|{x}|1|{1}x");
+        compare(
+                "int4[]",
+                "{}| { 1 , NULL,\"3\" } |{{1,2},{3,4}}|[0:1]={1,2}|[2][-1:-1]={{1},{2}}|[0:2]={1,2}|{{1},{2,3}}|{1,}|{1|{x}|1|{1}x");
         compare("text[]", "{a b,\"\",\"NULL\",null,\"a\\\"b\",c\\,d,\"{\",\\ x\\ }|{a\"b\"}");
         compare("numeric(5,1)[]", "{1.25,0}");
         compare("timestamptz[]", "{2024-03-09 10:00Z,infinity}");
@@ -159,7 +188,8 @@ class CodecsAgainstPostgresTest {
     @Test
     void assignmentCasts() throws SQLException {
         useZone("America/New_York");
-        for (String to : List.of("int2", "int8", "float4", "float8", "numeric", "numeric(9,2)", "numeric(30,2)", "text")) {
+        for (String to :
+                List.of("int2", "int8", "float4", "float8", "numeric", "numeric(9,2)", "numeric(30,2)", "text")) {
             compareCast("int8", to, "0|-5|40000|9007199254740993");
             compareCast("float8", to, "2.5|-3.5|0.1|1e20|1e300|1e-300|123.456789012345678|inf");
             compareCast("float4", to, "0.1|1234.5678");
@@ -175,17 +205,26 @@ class CodecsAgainstPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "(delimiter ',', null 'a')", "csv", "(format csv, quote '''', escape '\\', null 'a', header)", "csv force null b"})
+    @ValueSource(
+            strings = {
+                "",
+                "(delimiter ',', null 'a')",
+                "csv",
+                "(format csv, quote '''', escape '\\', null 'a', header)",
+                "csv force null b"
+            })
     void copyFormats(String options) throws Exception {
         connection.createStatement().execute("DROP TABLE IF EXISTS pairs; CREATE TABLE pairs (a text, b text)");
         CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
         String outOptions = options.replace("force null", "force quote");
         List<Field> fields = List.of(Field.of("a", PgType.TEXT), Field.of("b", PgType.TEXT));
-        List<String> pieces = List.of("a", "é", ",", "\t", "\"", "'", "\\\\", "\\N", "\\t", "\\101", "\\x4a", "\\,", "\n", " ");
+        List<String> pieces =
+                List.of("a", "é", ",", "\t", "\"", "'", "\\\\", "\\N", "\\t", "\\101", "\\x4a", "\\,", "\n", " ");
         for (int i = 0; i < 700; i++) {
             var data = new StringBuilder(options.contains("header") ? "a,b\n" : "");
             for (int piece = random.nextInt(8); piece >= 0; piece--) {
-                data.append(pieces.get(random.nextInt(pieces.size()))).append(piece != 2 ? "" : options.isEmpty() ? "\t" : ",");
+                data.append(pieces.get(random.nextInt(pieces.size())))
+                        .append(piece != 2 ? "" : options.isEmpty() ? "\t" : ",");
             }
             var expected = new StringWriter();
             try {
@@ -195,7 +234,10 @@ class CodecsAgainstPostgresTest {
             } catch (SQLException e) {
                 expected.write(e.getSQLState());
             }
-            expect("COPY of " + data, expected.toString(), () -> recopied(fields, options, outOptions, data.toString().getBytes(UTF_8)));
+            expect(
+                    "COPY of " + data,
+                    expected.toString(),
+                    () -> recopied(fields, options, outOptions, data.toString().getBytes(UTF_8)));
         }
     }
 
@@ -220,11 +262,19 @@ class CodecsAgainstPostgresTest {
 
     @Test
     void damagedInputNeverEscapesAsAnotherException() {
-        List<String> samples = List.of("-12.50e3", "2024-03-09 01:02:03.5+05:30 BC", "1 year 2:03:04.5", "[1:2]={1,\"2\"}", "{\"a\":[1,\"\\u00e9\"]}", "\\x00ff");
+        List<String> samples = List.of(
+                "-12.50e3",
+                "2024-03-09 01:02:03.5+05:30 BC",
+                "1 year 2:03:04.5",
+                "[1:2]={1,\"2\"}",
+                "{\"a\":[1,\"\\u00e9\"]}",
+                "\\x00ff");
         int refused = 0;
         for (int i = 0; i < 200_000; i++) {
             PgType type = PgType.values()[random.nextInt(PgType.values().length)];
-            byte[] bytes = i % 2 == 0 ? samples.get(random.nextInt(samples.size())).getBytes(UTF_8) : new byte[random.nextInt(1, 25)];
+            byte[] bytes = i % 2 == 0
+                    ? samples.get(random.nextInt(samples.size())).getBytes(UTF_8)
+                    : new byte[random.nextInt(1, 25)];
             for (int damage = random.nextInt(4); damage > 0; damage--) {
                 bytes[random.nextInt(bytes.length)] = (byte) (i % 2 == 0 ? random.nextInt(32, 70) : random.nextInt());
             }
@@ -241,7 +291,8 @@ class CodecsAgainstPostgresTest {
 
     private void compare(String typeName, String inputs) throws SQLException {
         DataType type = TypeNames.parse(typeName);
-        String send = ask("SELECT typsend::text FROM pg_type WHERE oid = " + type.base().oid());
+        String send = ask(
+                "SELECT typsend::text FROM pg_type WHERE oid = " + type.base().oid());
         for (String input : Splitter.on('|').split(inputs)) {
             String typed = Quoting.literal(input) + "::" + typeName;
             String text = ask("SELECT concat(" + typed + ")");
@@ -249,7 +300,10 @@ class CodecsAgainstPostgresTest {
             String binary = ask("SELECT encode(" + send + "(" + typed + "), 'hex')");
             if (!binary.equals(text) || binary.length() != 5) {
                 expect("binary of " + typed, binary, () -> binaryOf(input, type));
-                expect("text of binary " + typed, text, () -> textOf(HexFormat.of().parseHex(binary), type));
+                expect(
+                        "text of binary " + typed,
+                        text,
+                        () -> textOf(HexFormat.of().parseHex(binary), type));
             }
         }
     }

@@ -1,33 +1,44 @@
 package io.tidewater.pgwire.server;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgwire.session.SessionSettings;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.net.InetAddress;
+import java.net.Socket;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
-import io.tidewater.pgwire.session.SessionSettings;
-import java.net.Socket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.BufferedOutputStream;
 
 /** Damaged conversations must end in errors with a proper SQLSTATE, never in an internal error or a hang. */
 @Timeout(60)
 class MessageFuzzTest {
     private static final List<String> STATEMENTS = List.of(
-            "insert $1, $2", "table notes", "copy notes from stdin", "copy notes to stdout (format csv, header, force_quote *)",
-            "begin isolation level serializable", "commit and chain", "rollback", "savepoint a", "rollback to a",
-            "set time zone -3.5", "set local x.y to E'\\u00e9\\x41', $t$ $t$", "show all", "discard all", "deallocate s", "",
+            "insert $1, $2",
+            "table notes",
+            "copy notes from stdin",
+            "copy notes to stdout (format csv, header, force_quote *)",
+            "begin isolation level serializable",
+            "commit and chain",
+            "rollback",
+            "savepoint a",
+            "rollback to a",
+            "set time zone -3.5",
+            "set local x.y to E'\\u00e9\\x41', $t$ $t$",
+            "show all",
+            "discard all",
+            "deallocate s",
+            "",
             "select pg_catalog.version() as v /* a /* b */ */, U&'\\0041'; select 1");
 
     private final ScratchBackend backend = new ScratchBackend();
@@ -94,7 +105,10 @@ class MessageFuzzTest {
         String body = switch (type) {
             case 'Q', 'f' -> sql;
             case 'P' -> name + sql + "\0\0";
-            case 'B' -> name + name + (random.nextBoolean() ? "\0\0\0\0\0\0" : "\0\1\0\1\0\2\0\0\0\010abcdefgh\0\0\0\1x\0\1\0\1");
+            case 'B' ->
+                name
+                        + name
+                        + (random.nextBoolean() ? "\0\0\0\0\0\0" : "\0\1\0\1\0\2\0\0\0\010abcdefgh\0\0\0\1x\0\1\0\1");
             case 'D', 'C' -> (random.nextBoolean() ? "S" : "P") + name;
             case 'E' -> name + "\0\0\0" + (char) random.nextInt(2);
             case 'd' -> "1\t\\101\\x41\\n\n2\t\\N\n";
@@ -116,7 +130,8 @@ class MessageFuzzTest {
     private static byte[] damaged(Random random, byte[] bytes) {
         byte[] result = Arrays.copyOf(bytes, random.nextInt(4) == 0 ? random.nextInt(bytes.length + 3) : bytes.length);
         for (int i = random.nextInt(3); i > 0 && result.length > 0; i--) {
-            result[random.nextInt(result.length)] = (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(4) - 1);
+            result[random.nextInt(result.length)] =
+                    (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(4) - 1);
         }
         return result;
     }

@@ -1,41 +1,41 @@
 package io.tidewater.pgwire.server;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.sql.DriverManager;
-import io.tidewater.testkit.Eventually;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
-import java.security.KeyStore;
-import java.util.List;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import io.tidewater.testkit.Programs;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import javax.net.ssl.SSLContext;
-import java.util.SplittableRandom;
-import java.io.StringReader;
-import java.io.StringWriter;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.util.UUID;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Programs;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -59,14 +59,17 @@ class PgServerTest {
 
     @Test
     void refusesConnectionsPastTheLimit() throws SQLException {
-        try (var _ = connect(""); var _ = connect(""); var _ = connect("")) {
+        try (var _ = connect("");
+                var _ = connect("");
+                var _ = connect("")) {
             assertFails("53300", () -> connect(""));
         }
     }
 
     @Test
     void commitsPipelinedBatchesWholeOrNotAtAll() throws SQLException {
-        try (Connection connection = connect(""); PreparedStatement insert = connection.prepareStatement("insert ?, ?")) {
+        try (Connection connection = connect("");
+                PreparedStatement insert = connection.prepareStatement("insert ?, ?")) {
             connection.setAutoCommit(false);
             for (int id = 0; id < 5000; id++) {
                 insert.setInt(1, id);
@@ -111,7 +114,8 @@ class PgServerTest {
     void carriesAValueOf64Megabytes() throws SQLException {
         byte[] large = new byte[64 << 20];
         new SplittableRandom(1).nextBytes(large);
-        try (Connection connection = connect(""); PreparedStatement echo = connection.prepareStatement("echo bytea ?")) {
+        try (Connection connection = connect("");
+                PreparedStatement echo = connection.prepareStatement("echo bytea ?")) {
             echo.setBytes(1, large);
             ResultSet rows = echo.executeQuery();
             assertThat(rows.next() && Arrays.equals(rows.getBytes(1), large)).isTrue();
@@ -137,7 +141,8 @@ class PgServerTest {
 
     @Test
     void aDriverPreparesAnewWhenTheColumnsChange() throws SQLException {
-        try (Connection connection = connect("prepareThreshold=1"); PreparedStatement select = connection.prepareStatement("table notes")) {
+        try (Connection connection = connect("prepareThreshold=1");
+                PreparedStatement select = connection.prepareStatement("table notes")) {
             assertThat(select.executeQuery().getMetaData().getColumnCount()).isEqualTo(2);
             backend.noteFields = ScratchBackend.NOTE_FIELDS.subList(0, 1);
             assertThat(select.executeQuery().getMetaData().getColumnCount()).isEqualTo(1);
@@ -146,7 +151,8 @@ class PgServerTest {
 
     @Test
     void cancelsOnRequestAndOnTimeout() throws Exception {
-        try (Connection connection = connect(""); ExecutorService other = Executors.newSingleThreadExecutor()) {
+        try (Connection connection = connect("");
+                ExecutorService other = Executors.newSingleThreadExecutor()) {
             Future<?> cancel = other.submit(() -> {
                 backend.waiting.acquire();
                 connection.unwrap(PGConnection.class).cancelQuery();
@@ -192,8 +198,14 @@ class PgServerTest {
     void aFailedCopyLeavesNothingAndTheConnectionUsable() throws Exception {
         try (Connection connection = connect("")) {
             CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
-            assertFails("22P02", () -> copy.copyIn("copy notes from stdin", new StringReader("1\ta\nx\tb\n" + "2\tc\n".repeat(100_000))));
-            assertThat(copy.copyIn("copy notes from stdin csv header", new StringReader("\ufeffid,body\r\n1,\"a\nb\"\r\n2,\r\n"))).isEqualTo(2);
+            assertFails(
+                    "22P02",
+                    () -> copy.copyIn(
+                            "copy notes from stdin", new StringReader("1\ta\nx\tb\n" + "2\tc\n".repeat(100_000))));
+            assertThat(copy.copyIn(
+                            "copy notes from stdin csv header",
+                            new StringReader("\ufeffid,body\r\n1,\"a\nb\"\r\n2,\r\n")))
+                    .isEqualTo(2);
             var out = new StringWriter();
             copy.copyOut("copy notes to stdout", out);
             assertThat(out).hasToString("1\ta\\nb\n2\t\\N\n");
@@ -205,15 +217,34 @@ class PgServerTest {
         server.close();
         server = PgServer.start(ServerOptions.on("127.0.0.1", 0).withTls(selfSigned(folder)), backend);
         Path file = Files.writeString(folder.resolve("notes.csv"), "1,one\n2,\"t,wo\"\n");
-        String url = "postgresql://ann:p%C3%A4ssword@127.0.0.1:" + server.port() + "/db?sslmode=require&target_session_attrs=read-write";
-        assertThat(Programs.run(List.of("psql", "-XAt", url, "-c", "\\copy notes from '" + file + "' csv", "-c", "select current_user; table notes")))
+        String url = "postgresql://ann:p%C3%A4ssword@127.0.0.1:" + server.port()
+                + "/db?sslmode=require&target_session_attrs=read-write";
+        assertThat(Programs.run(List.of(
+                        "psql",
+                        "-XAt",
+                        url,
+                        "-c",
+                        "\\copy notes from '" + file + "' csv",
+                        "-c",
+                        "select current_user; table notes")))
                 .isEqualTo("COPY 2\nann\n1|one\n2|t,wo\n");
     }
 
     private static SSLContext selfSigned(Path folder) throws Exception {
         Path store = folder.resolve("keys.p12");
-        String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-        Programs.run(List.of(keytool, "-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-storepass", "secret", "-keystore", store.toString()));
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        Programs.run(List.of(
+                keytool,
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-dname",
+                "CN=localhost",
+                "-storepass",
+                "secret",
+                "-keystore",
+                store.toString()));
         var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(KeyStore.getInstance(store.toFile(), "secret".toCharArray()), "secret".toCharArray());
         SSLContext context = SSLContext.getInstance("TLS");
@@ -231,7 +262,9 @@ class PgServerTest {
     }
 
     private static void assertFails(String state, ThrowingCallable call) {
-        assertThatThrownBy(call).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
     }
 
     private static void run(Connection connection, String sql) throws SQLException {

@@ -1,35 +1,37 @@
 package io.tidewater.pgwire.server;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.tidewater.pgwire.codec.Codecs;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.tidewater.pgwire.copy.CopyOptions;
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.Field;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Optional;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.RowWriter;
-import java.util.concurrent.Semaphore;
 import io.tidewater.pgwire.SqlState;
-import java.util.function.Supplier;
-import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.session.TransactionMode;
-import io.tidewater.pgwire.sql.TypeNames;
 import io.tidewater.pgwire.Values;
-import static com.google.common.base.Preconditions.checkState;
+import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgwire.session.TransactionMode;
+import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgwire.sql.TypeNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A backend with one table, {@code notes(id bigint, body text)}, and a few statements that exercise the server. */
 final class ScratchBackend implements Backend {
     static final String PASSWORD = "pässword";
     static final List<Field> NOTE_FIELDS = List.of(Field.of("id", PgType.INT8), Field.of("body", PgType.TEXT));
 
-    private static final ScramVerifier VERIFIER = ScramVerifier.parse(ScramVerifier.forPassword(PASSWORD).encoded());
+    private static final ScramVerifier VERIFIER =
+            ScramVerifier.parse(ScramVerifier.forPassword(PASSWORD).encoded());
 
     final List<List<String>> notes = new CopyOnWriteArrayList<>();
     final AtomicInteger openResults = new AtomicInteger();
@@ -49,7 +51,8 @@ final class ScratchBackend implements Backend {
         return new ScratchSession(client);
     }
 
-    private record Plan(List<PgType> parameterTypes, Supplier<List<Field>> columns, Function<Values, Result> body) implements Statement {
+    private record Plan(List<PgType> parameterTypes, Supplier<List<Field>> columns, Function<Values, Result> body)
+            implements Statement {
         @Override
         public List<Field> fields() {
             return columns.get();
@@ -78,10 +81,11 @@ final class ScratchBackend implements Backend {
             }
             TokenCursor tokens = TokenCursor.of(sql);
             return switch (tokens.next().text()) {
-                case "insert" -> new Plan(declared.isEmpty() ? List.of(PgType.INT8, PgType.TEXT) : declared, List::of, row -> {
-                    insert(row);
-                    return Result.Done.inserted(1);
-                });
+                case "insert" ->
+                    new Plan(declared.isEmpty() ? List.of(PgType.INT8, PgType.TEXT) : declared, List::of, row -> {
+                        insert(row);
+                        return Result.Done.inserted(1);
+                    });
                 case "table" -> new Plan(List.of(), () -> noteFields, _ -> Result.Rows.ofText(notes));
                 case "echo" -> echo(TypeNames.parse(tokens), declared);
                 case "count" -> new Plan(List.of(), () -> NOTE_FIELDS.subList(0, 1), _ -> endless());
@@ -101,7 +105,8 @@ final class ScratchBackend implements Backend {
             return new Plan(declared, () -> List.of(new Field("echo", type)), parameters -> {
                 var value = new Datum();
                 parameters.read(0, type, value);
-                return Result.Rows.ofText(List.of(List.of(Codecs.format(type, value, client.settings().zone()))));
+                return Result.Rows.ofText(List.of(
+                        List.of(Codecs.format(type, value, client.settings().zone()))));
             });
         }
 
@@ -109,9 +114,12 @@ final class ScratchBackend implements Backend {
             tokens.expectKeyword("notes");
             boolean in = tokens.acceptKeywords("from", "stdin") || !tokens.acceptKeywords("to", "stdout");
             CopyOptions options = CopyOptions.parse(tokens);
-            return new Plan(List.of(), List::of, _ -> in
-                    ? new Result.CopyIn(NOTE_FIELDS, options, this::insert)
-                    : new Result.CopyOut(NOTE_FIELDS, options, Result.Rows.ofText(notes)));
+            return new Plan(
+                    List.of(),
+                    List::of,
+                    _ -> in
+                            ? new Result.CopyIn(NOTE_FIELDS, options, this::insert)
+                            : new Result.CopyOut(NOTE_FIELDS, options, Result.Rows.ofText(notes)));
         }
 
         private Result endless() {

@@ -1,19 +1,24 @@
 package io.tidewater.pgwire.sql;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LexerTest {
     @Test
     void readsEveryKindOfToken() {
-        assertThat(texts("SELECT \"A\"\"b\", 'it''s'\n ' on', E'\\n\\x41\\303\\251\\u0042\\'', $q$a$$b$q$, U&'\\0041', X'1f', $2, 1.e3, .5"))
-                .containsExactly("select", "A\"b", ",", "it's on", ",", "\nAéB'", ",", "a$$b", ",", "A", ",", "x1f", ",", "2", ",", "1.e3", ",", ".5", "");
+        assertThat(
+                        texts(
+                                "SELECT \"A\"\"b\", 'it''s'\n ' on', E'\\n\\x41\\303\\251\\u0042\\'', $q$a$$b$q$, U&'\\0041', X'1f', $2, 1.e3, .5"))
+                .containsExactly(
+                        "select", "A\"b", ",", "it's on", ",", "\nAéB'", ",", "a$$b", ",", "A", ",", "x1f", ",", "2",
+                        ",", "1.e3", ",", ".5", "");
     }
 
     @Test
