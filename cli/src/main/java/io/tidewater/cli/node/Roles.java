@@ -4,6 +4,7 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.source.SourceNode;
 import io.tidewater.store.StoreNode;
 
 /** Starts the code of a node's role. */
@@ -13,7 +14,7 @@ final class Roles {
     static Node start(NodeContext context, ObjectStore store) {
         return switch (context.self().role()) {
             case STORE -> StoreNode.start(context);
-            case SOURCE -> throw new UserError("This build has no source." + store);
+            case SOURCE -> SourceNode.start(context, store);
             case CAPTURE -> throw new UserError("This build has no capture.");
             case APPLY -> throw new UserError("This build has no apply.");
             case QUERY -> throw new UserError("This build has no query.");

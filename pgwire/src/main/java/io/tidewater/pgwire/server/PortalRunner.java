@@ -157,7 +157,9 @@ final class PortalRunner {
             switch (type) {
                 case 'd' -> reader.feed(in.array(), in.offset(), in.remaining());
                 case 'c' -> {
-                    return new Result.Done("COPY", reader.finish());
+                    long rows = reader.finish();
+                    copy.atEnd().run();
+                    return new Result.Done("COPY", rows);
                 }
                 case 'f' ->
                     throw new PgException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + in.readString());

@@ -61,5 +61,5 @@ public sealed interface Result {
     record CopyOut(List<Field> fields, CopyOptions options, Rows rows) implements Result {}
 
     /** {@code COPY … FROM STDIN}. Each row is valid only during the call that receives it. */
-    record CopyIn(List<Field> fields, CopyOptions options, Consumer<Values> rows) implements Result {}
+    record CopyIn(List<Field> fields, CopyOptions options, Consumer<Values> rows, Runnable atEnd) implements Result {}
 }

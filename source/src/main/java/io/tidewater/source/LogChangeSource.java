@@ -1,0 +1,278 @@
+package io.tidewater.source;
+
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.base.UserError;
+import io.tidewater.capture.ChangeSink;
+import io.tidewater.capture.ChangeSource;
+import io.tidewater.source.commitlog.Block;
+import io.tidewater.source.commitlog.Change;
+import io.tidewater.source.commitlog.ChangeCodec;
+import io.tidewater.source.commitlog.Entry;
+import io.tidewater.source.commitlog.LogRecord;
+import io.tidewater.source.commitlog.LogState;
+import io.tidewater.source.commitlog.LogState.Head;
+import io.tidewater.source.commitlog.Retention;
+import io.tidewater.source.replica.Replica;
+import io.tidewater.source.schema.Catalog;
+import io.tidewater.source.schema.RowCodec;
+import io.tidewater.source.schema.Table;
+import io.tidewater.source.storage.RowBatch.Span;
+import io.tidewater.source.txn.Bounds;
+import io.tidewater.source.txn.Reign;
+import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.TableSchema;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+
+/** The leader's own log, as capture reads it. It follows the log with a {@link LogState} of its own. */
+final class LogChangeSource implements ChangeSource {
+    private static final int BYTES_PER_READ = 4 << 20;
+
+    private final Reign reign;
+    private final Replica replica;
+    private final LogReader.RaftLog log;
+    private final Bounds bounds;
+    private final Consumer<Boolean> onHistoryChecked;
+    /** The transactions that the sink has chunks of, each with the tables that its own DDL defined, by storage id. */
+    private final Map<Long, Map<Integer, TableSchema>> open = new HashMap<>();
+
+    private LogReader reader;
+    private LogState state = LogState.INITIAL;
+    private Catalog indexedCatalog = Catalog.EMPTY;
+    private Map<Integer, TableSchema> tablesByStorage = Map.of();
+    private long resumedPosition;
+    /** The last entry with nothing but published commits in it. Up to there, only {@link #unfinished} ones matter. */
+    private long publishedIndex;
+
+    private Set<Long> unfinished = Set.of();
+
+    LogChangeSource(Reign reign, LogReader.RaftLog log, Bounds bounds, Consumer<Boolean> onHistoryChecked) {
+        this.reign = reign;
+        this.log = log;
+        this.bounds = bounds;
+        this.onHistoryChecked = onHistoryChecked;
+        replica = reign.replica();
+        reader = new LogReader(log, 0);
+    }
+
+    @Override
+    public void resume(Optional<SourceCursor> published) {
+        Retention.Backlog backlog = replica.backlog();
+        LogState lastPublished;
+        try {
+            lastPublished = findInHistory(published, backlog.reached());
+        } catch (UserError mismatch) {
+            onHistoryChecked.accept(false);
+            throw mismatch;
+        }
+        resumedPosition = published.map(SourceCursor::position).orElse(0L);
+        publishedIndex = lastPublished.index();
+        unfinished = new HashSet<>(lastPublished.open().keySet());
+        // After a failover this spares reading and uploading a giant transaction only to discard it.
+        unfinished.removeAll(replica.sweeper().rolledBack());
+        state = unfinished.isEmpty() ? lastPublished : backlog.floor();
+        reader = new LogReader(log, state.index());
+        open.clear();
+        onHistoryChecked.accept(true);
+        reign.published(resumedPosition);
+    }
+
+    /** Checks that the cursor is a point of this history, and returns the state after the last entry not beyond it. */
+    private LogState findInHistory(Optional<SourceCursor> published, LogState start) {
+        Head newest = replica.state().head();
+        SourceCursor wanted = published.orElse(new SourceCursor(newest.identity(), 0, 0, ""));
+        if (!wanted.identity().equals(newest.identity())) {
+            throw new UserError(
+                    "The bucket mirrors another database than this source, whose disks may have been emptied. "
+                            + "Restore the source's disks, or start a new cluster on an empty bucket.");
+        }
+        if (wanted.position() > newest.position()) {
+            throw olderThanMirror("ends at position " + newest.position(), wanted);
+        }
+        if (wanted.position() < start.head().position()) {
+            throw new UserError(
+                    ("The mirror ends at position %d, but the source has let go of its log up to position %d. "
+                                    + "The store has lost data that it had acknowledged; restore it.")
+                            .formatted(wanted.position(), start.head().position()));
+        }
+        LogReader ahead = new LogReader(log, start.index());
+        LogState before = start;
+        Head found = start.head();
+        while (found.position() < wanted.position()) {
+            LogReader.Indexed next = ahead.next().orElseThrow();
+            Outcomes outcomes = new Outcomes();
+            LogState after = before.after(next.index(), next.entry(), outcomes);
+            for (Head head : outcomes.heads) {
+                found = head.position() <= wanted.position() ? head : found;
+            }
+            before = after.head().position() <= wanted.position() ? after : before;
+        }
+        if (found.hash() != wanted.historyHash()) {
+            throw olderThanMirror("has other commits up to that position", wanted);
+        }
+        return before;
+    }
+
+    private static UserError olderThanMirror(String symptom, SourceCursor mirror) {
+        return new UserError(("The mirror is at position %d, but the source's log %s, so it came from an old disk. "
+                        + "Restore the source's newest disks, or start a new cluster on an empty bucket.")
+                .formatted(mirror.position(), symptom));
+    }
+
+    @Override
+    public boolean read(ChangeSink sink, Duration patience) {
+        long acknowledged = replica.state().index();
+        try {
+            replica.awaitEntryAfter(state.index(), patience);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("Capture was stopped");
+        }
+        long stopAt = state.bytes() + BYTES_PER_READ;
+        while (state.bytes() < stopAt) {
+            Optional<LogReader.Indexed> next = reader.next();
+            if (next.isEmpty()) {
+                break;
+            }
+            pass(next.get().index(), next.get().entry(), sink);
+        }
+        return state.index() >= acknowledged;
+    }
+
+    private void pass(long index, Entry entry, ChangeSink sink) {
+        indexTables(state.catalog());
+        Outcomes outcomes = new Outcomes();
+        state = state.after(index, entry, outcomes);
+        Iterator<Head> heads = outcomes.heads.iterator();
+        for (Block block : entry instanceof Entry.Batch batch ? batch.blocks() : List.<Block>of()) {
+            if (index > publishedIndex
+                    || block.records().stream().anyMatch(r -> unfinished.contains(r.transaction()))) {
+                block.forEach((record, changes) -> pass(index, record, changes, heads, sink));
+            } else {
+                block.records().stream()
+                        .filter(LogRecord.Commit.class::isInstance)
+                        .forEach(_ -> heads.next());
+            }
+        }
+        outcomes.rolledBack.forEach(transaction -> discard(transaction, sink));
+    }
+
+    private void pass(long index, LogRecord record, Span changes, Iterator<Head> heads, ChangeSink sink) {
+        long transaction = record.transaction();
+        switch (record) {
+            case LogRecord.Chunk _ -> {
+                if (index > publishedIndex || unfinished.contains(transaction)) {
+                    var ownTables = open.computeIfAbsent(transaction, _ -> new HashMap<>());
+                    ChangeCodec.decode(changes, new Forwarder(transaction, ownTables, sink));
+                }
+            }
+            case LogRecord.Commit _ -> {
+                Head head = heads.next();
+                if (head.position() <= resumedPosition) {
+                    discard(transaction, sink);
+                    return;
+                }
+                var ownTables = transaction == LogRecord.UNCHUNKED
+                        ? new HashMap<Integer, TableSchema>()
+                        : open.remove(transaction);
+                ChangeCodec.decode(changes, new Forwarder(transaction, Objects.requireNonNull(ownTables), sink));
+                sink.commit(transaction, head.position(), head.commitTimeMicros(), head::cursor);
+            }
+            case LogRecord.Abort _ -> {}
+        }
+    }
+
+    private void discard(long transaction, ChangeSink sink) {
+        if (open.remove(transaction) != null) {
+            sink.abort(transaction);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A catalog is replaced whenever it changes, and comparing one is slow.
+    private void indexTables(Catalog catalog) {
+        if (catalog != indexedCatalog) {
+            indexedCatalog = catalog;
+            tablesByStorage = catalog.tables().values().stream()
+                    .collect(ImmutableMap.toImmutableMap(Table::storageId, Table::schema));
+        }
+    }
+
+    @Override
+    public boolean stillLeads() {
+        return reign.stillLeads();
+    }
+
+    @Override
+    public void published(SourceCursor cursor) {
+        reign.published(cursor.position());
+    }
+
+    @Override
+    public void pendingRows(long rows) {
+        bounds.setPendingRows(rows);
+    }
+
+    private static final class Outcomes implements LogState.Listener {
+        final List<Head> heads = new ArrayList<>();
+        final List<Long> rolledBack = new ArrayList<>();
+
+        @Override
+        public void committed(LogRecord.Commit commit, Head head) {
+            heads.add(head);
+        }
+
+        @Override
+        public void rolledBack(long transaction) {
+            rolledBack.add(transaction);
+        }
+    }
+
+    /** Hands one record's changes to the sink. */
+    private final class Forwarder implements ChangeCodec.Visitor {
+        private final long transaction;
+        private final Map<Integer, TableSchema> ownTables;
+        private final ChangeSink sink;
+
+        Forwarder(long transaction, Map<Integer, TableSchema> ownTables, ChangeSink sink) {
+            this.transaction = transaction;
+            this.ownTables = ownTables;
+            this.sink = sink;
+        }
+
+        @Override
+        public void row(Operation operation, Span key, Span row, Span committed) {
+            Integer storageId = ByteBuffer.wrap(key.array()).getInt(key.offset());
+            TableSchema table = ownTables.getOrDefault(storageId, tablesByStorage.get(storageId));
+            sink.row(
+                    transaction,
+                    Objects.requireNonNull(table),
+                    operation,
+                    row.array(),
+                    row.offset() + RowCodec.HEADER_BYTES,
+                    row.length() - RowCodec.HEADER_BYTES);
+        }
+
+        @Override
+        public void ddl(Change.Ddl ddl) {
+            TableSchema table = ddl.table().schema();
+            ownTables.put(ddl.table().storageId(), table);
+            switch (ddl.action()) {
+                case DEFINE -> sink.defineTable(transaction, table);
+                case TRUNCATE -> sink.truncate(transaction, table);
+                case DROP -> sink.dropTable(transaction, table.id());
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidewater.source;
+
+import com.google.common.primitives.Longs;
+import io.tidewater.consensus.DamagedSnapshotException;
+import io.tidewater.consensus.Leadership;
+import io.tidewater.consensus.StateMachine;
+import io.tidewater.source.commitlog.Entry;
+import io.tidewater.source.commitlog.Fragments;
+import io.tidewater.source.replica.Replica;
+import io.tidewater.source.replica.ReplicaFiles;
+import io.tidewater.source.storage.StorageException;
+import io.tidewater.table.codec.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Presents the {@link Replica} to consensus, which replaces it at each start and whenever the leader sends a snapshot. */
+final class SourceMachine implements StateMachine, AutoCloseable {
+    /** What the node does about changes in the machine. Neither may wait for the log. */
+    interface Listener {
+        void leadershipStarted(Leadership leadership, Replica replica);
+
+        void leadershipEnded();
+
+        /** The replica is about to close, which waits for everyone who reads it. */
+        void evictReaders();
+    }
+
+    private static final byte[] NO_RESULT = {};
+
+    private final Path working;
+    private final long retentionStepBytes;
+    private final HistoryCheck history;
+    private final Listener listener;
+    private Fragments fragments = new Fragments();
+    private volatile @Nullable Replica replica;
+    private volatile @Nullable StorageException damage;
+
+    SourceMachine(Path working, long retentionStepBytes, HistoryCheck history, Listener listener) {
+        this.working = working;
+        this.retentionStepBytes = retentionStepBytes;
+        this.history = history;
+        this.listener = listener;
+    }
+
+    Optional<Replica> replica() {
+        return Optional.ofNullable(replica);
+    }
+
+    /** Makes the next entry fail, so that consensus restores this replica, from its peers if the snapshot is damaged too. */
+    void reportDamage(StorageException cause) {
+        damage = cause;
+    }
+
+    @Override
+    public long restore(@Nullable Path snapshot) throws IOException {
+        close();
+        fragments = new Fragments();
+        history.forget();
+        try {
+            Replica restored = ReplicaFiles.open(snapshot, working, retentionStepBytes, damage != null);
+            damage = null;
+            replica = restored;
+            return restored.state().index();
+        } catch (CorruptDataException e) {
+            throw new DamagedSnapshotException("The source's snapshot is damaged", e);
+        } catch (StorageException e) {
+            throw e.isDamage() ? new DamagedSnapshotException("The source's rows are damaged", e) : new IOException(e);
+        }
+    }
+
+    @Override
+    public byte[] apply(io.tidewater.consensus.Entry fragment) throws IOException {
+        if (damage != null) {
+            throw new IOException("The source's rows are damaged", damage);
+        }
+        Entry entry = fragments.add(fragment.term(), fragment.data());
+        if (entry == null) {
+            return NO_RESULT;
+        }
+        if (entry instanceof Entry.Batch batch && batch.matched()) {
+            history.vouchedForAt(fragment.index());
+        }
+        try {
+            return Longs.toByteArray(replica().orElseThrow().apply(fragment.index(), entry));
+        } catch (StorageException e) {
+            damage = e.isDamage() ? e : null;
+            throw e;
+        }
+    }
+
+    @Override
+    public void writeSnapshot(Path directory) throws IOException {
+        ReplicaFiles.write(replica().orElseThrow(), directory);
+    }
+
+    @Override
+    public long oldestNeededIndex() {
+        return replica().map(current -> current.backlog().floor().index() + 1).orElse(0L);
+    }
+
+    @Override
+    public void leadershipStarted(Leadership leadership) {
+        listener.leadershipStarted(leadership, replica().orElseThrow());
+    }
+
+    @Override
+    public void leadershipEnded(Leadership leadership) {
+        listener.leadershipEnded();
+    }
+
+    @Override
+    public void close() {
+        Replica old = replica;
+        replica = null;
+        if (old != null) {
+            listener.evictReaders();
+            old.close();
+        }
+    }
+}

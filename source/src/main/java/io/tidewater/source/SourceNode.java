@@ -1,0 +1,202 @@
+package io.tidewater.source;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Role;
+import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.consensus.GroupConfig;
+import io.tidewater.consensus.Leadership;
+import io.tidewater.consensus.ReplicaStatus;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.server.Backend;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.PgServer;
+import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.pgwire.server.ServerOptions;
+import io.tidewater.pgwire.server.Session;
+import io.tidewater.source.commitlog.Fragments;
+import io.tidewater.source.exec.Plans;
+import io.tidewater.source.exec.SourceSession;
+import io.tidewater.source.replica.Replica;
+import io.tidewater.source.txn.Bounds;
+import io.tidewater.source.txn.Reign;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One node of the built-in source: a member of its Raft group, a SQL port, and while it leads, capture. */
+public final class SourceNode implements Node {
+    private static final long MIB = 1 << 20;
+    private static final long LARGEST_AUTOMATIC_BACKLOG = 32L << 30;
+    /** Writes stop while there is still room to flush, to commit what was admitted, and to take a snapshot. */
+    private static final long DISK_RESERVE = 512 * MIB;
+
+    private final NodeContext context;
+    private final Bounds bounds;
+    private final HistoryCheck history = new HistoryCheck();
+    private final Term.Shared shared;
+    private final SourceMachine machine;
+    private final ScheduledExecutorService monitor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("source-monitor").factory());
+    private volatile io.tidewater.consensus.@Nullable Replica member;
+    private volatile @Nullable PgServer server;
+    private volatile @Nullable Term term;
+
+    private SourceNode(NodeContext context, ObjectStore store) {
+        this.context = context;
+        Path directory = context.self().dataDir();
+        long maxBacklog = context.get(Settings.SOURCE_MAX_BACKLOG)
+                .orElseGet(() ->
+                        Math.clamp(directory.toFile().getUsableSpace() / 2, DISK_RESERVE, LARGEST_AUTOMATIC_BACKLOG));
+        bounds = new Bounds(maxBacklog, context.get(Settings.SOURCE_MAX_PENDING_ROWS));
+        shared = new Term.Shared(context, store, bounds, history, this::readLog);
+        machine = new SourceMachine(
+                directory.resolve("rows"), Math.min(maxBacklog / 1024, 8 * MIB), history, new Events());
+    }
+
+    public static Node start(NodeContext context, ObjectStore store) {
+        SourceNode node = null;
+        try {
+            Files.createDirectories(context.self().dataDir());
+            node = new SourceNode(context, store);
+            node.open();
+            return node;
+        } catch (IOException | RuntimeException e) {
+            if (node != null) {
+                node.close();
+            }
+            throw e instanceof RuntimeException failure
+                    ? failure
+                    : new UserError("The source cannot start: " + e.getMessage(), e);
+        }
+    }
+
+    private void open() throws IOException {
+        server = PgServer.start(
+                ServerOptions.on(context.self().host(), context.self().port()), new Sessions());
+        long snapshotEveryBytes = Math.clamp(bounds.maxBacklogBytes() / 8, MIB, 256 * MIB);
+        member = io.tidewater.consensus.Replica.start(
+                GroupConfig.of(
+                        context, context.config().nodes(Role.SOURCE), Fragments.MAX_FRAGMENT_BYTES, snapshotEveryBytes),
+                machine);
+        var _ = monitor.scheduleWithFixedDelay(this::observe, 0, 100, TimeUnit.MILLISECONDS);
+    }
+
+    private void observe() {
+        var disk = context.self().dataDir().toFile();
+        bounds.setDiskFull(disk.getUsableSpace() < Math.min(DISK_RESERVE, disk.getTotalSpace() / 8));
+        status().filter(status -> status.problems().isEmpty())
+                .ifPresent(status -> history.joinedAt(status.appliedIndex()));
+    }
+
+    private Optional<ReplicaStatus> status() {
+        return Optional.ofNullable(member).map(io.tidewater.consensus.Replica::status);
+    }
+
+    private Optional<io.tidewater.consensus.Entry> readLog(long fromIndex) throws IOException {
+        return Optional.ofNullable(member)
+                .orElseThrow(() -> new IOException("it is not open yet"))
+                .read(fromIndex);
+    }
+
+    private Optional<Reign> reign() {
+        Term current = term;
+        return current == null ? Optional.empty() : current.reign();
+    }
+
+    @Override
+    public NodeReport report() {
+        List<String> problems = new ArrayList<>();
+        Map<String, Number> gauges = new TreeMap<>();
+        ReplicaStatus status = status().orElseThrow();
+        status.problems().forEach(problem -> problems.add(context.self().name() + " " + problem + "."));
+        Optional<Reign> reign = reign();
+        reign.ifPresent(leader -> {
+            Replica replica = leader.replica();
+            gauges.put(Gauges.SOURCE_POSITION, replica.state().head().position());
+            gauges.put(Gauges.SOURCE_BACKLOG_BYTES, replica.backlog().bytes());
+            gauges.put(Gauges.COMMITS, replica.commitsApplied());
+            gauges.put("source_open_large_transactions", replica.state().open().size());
+            gauges.put("source_lock_waits_total", leader.lockWaits());
+            gauges.put("source_sweeps_pending", replica.sweeper().choresLeft());
+            bounds.problem(replica.backlog()).ifPresent(problems::add);
+            if (!history.matched()) {
+                problems.add("The source takes no writes until it has checked its history against the mirror.");
+            }
+            Optional.ofNullable(term).flatMap(Term::capture).map(Node::report).ifPresent(capture -> {
+                problems.addAll(capture.problems());
+                gauges.putAll(capture.gauges());
+            });
+        });
+        boolean serving =
+                status.problems().isEmpty() && (!status.leading() || (reign.isPresent() && history.matched()));
+        return new NodeReport(serving, reign.isPresent(), problems, gauges);
+    }
+
+    @Override
+    public void close() {
+        monitor.shutdownNow();
+        Optional.ofNullable(server).ifPresent(PgServer::close);
+        Optional<Term> last = Optional.ofNullable(term);
+        last.ifPresent(Term::end);
+        last.ifPresent(Term::awaitEnd);
+        Optional.ofNullable(member).ifPresent(io.tidewater.consensus.Replica::close);
+        machine.close();
+    }
+
+    private final class Events implements SourceMachine.Listener {
+        @Override
+        public void leadershipStarted(Leadership leadership, Replica replica) {
+            Term started = new Term(shared, leadership, replica);
+            term = started;
+            started.start();
+        }
+
+        @Override
+        public void leadershipEnded() {
+            Optional.ofNullable(term).ifPresent(Term::end);
+        }
+
+        @Override
+        public void evictReaders() {
+            Optional.ofNullable(server).ifPresent(running -> running.clients().forEach(Client::terminate));
+        }
+    }
+
+    private final class Sessions implements Backend {
+        private final Plans plans = new Plans();
+        private final ScramVerifier owner =
+                ScramVerifier.forPassword(context.config().secret(Secret.OWNER_PASSWORD));
+
+        @Override
+        public Optional<ScramVerifier> verifier(String user) {
+            return Optional.of(owner).filter(_ -> user.equals(ClusterConfig.OWNER));
+        }
+
+        @Override
+        public Session open(Client client) {
+            if (!client.database().equals(ClusterConfig.SOURCE_DATABASE)) {
+                throw new PgException(
+                                SqlState.INVALID_CATALOG_NAME, "database \"" + client.database() + "\" does not exist")
+                        .withHint("The source's database is \"" + ClusterConfig.SOURCE_DATABASE + "\".");
+            }
+            return new SourceSession(client, SourceNode.this::reign, plans);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidewater.source;
+
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Role;
+import io.tidewater.capture.CaptureWorker;
+import io.tidewater.consensus.Leadership;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.source.commitlog.Entry;
+import io.tidewater.source.commitlog.Fragments;
+import io.tidewater.source.replica.Replica;
+import io.tidewater.source.txn.Bounds;
+import io.tidewater.source.txn.CommitLog;
+import io.tidewater.source.txn.Reign;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What this node does while it leads one Raft term: it takes over, then serves transactions and runs capture. */
+final class Term implements CommitLog {
+    private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final int TICKS_PER_HEARTBEAT = 10;
+
+    /** What outlives the terms of one process. */
+    record Shared(NodeContext context, ObjectStore store, Bounds bounds, HistoryCheck history, LogReader.RaftLog log) {}
+
+    private final Shared shared;
+    private final Leadership leadership;
+    private final Replica replica;
+    private final CountDownLatch ended = new CountDownLatch(1);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("source-leader").unstarted(this::run);
+    private volatile @Nullable Reign reign;
+    private volatile @Nullable Node capture;
+
+    Term(Shared shared, Leadership leadership, Replica replica) {
+        this.shared = shared;
+        this.leadership = leadership;
+        this.replica = replica;
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** Present from the takeover until the lead is lost. */
+    Optional<Reign> reign() {
+        Reign current = reign;
+        return current == null || current.isOver() ? Optional.empty() : Optional.of(current);
+    }
+
+    Optional<Node> capture() {
+        return Optional.ofNullable(capture);
+    }
+
+    /** Does not wait. */
+    void end() {
+        ended.countDown();
+        reign().ifPresent(Reign::end);
+    }
+
+    void awaitEnd() {
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void run() {
+        try {
+            append(new Entry.Takeover(shared.context().environment().newId().toString()))
+                    .join();
+            Reign started =
+                    new Reign(replica, this, shared.bounds(), shared.context().environment());
+            reign = started;
+            LOG.info(
+                    "Leading term {} from position {}",
+                    leadership.term(),
+                    replica.state().head().position());
+            lead(started);
+        } catch (CompletionException | InterruptedException e) {
+            LOG.info("Term {} ended before it began: {}", leadership.term(), e.getMessage());
+        } finally {
+            end();
+            leadership.resign();
+        }
+    }
+
+    private void lead(Reign started) throws InterruptedException {
+        var changes = new LogChangeSource(started, shared.log(), shared.bounds(), shared.history()::compared);
+        boolean hasFollowers = shared.context().config().nodes(Role.SOURCE).size() > 1;
+        try (Node worker = CaptureWorker.start(shared.context(), shared.store(), changes)) {
+            capture = worker;
+            for (long tick = 0; !started.isOver() && !ended.await(TICK.toMillis(), TimeUnit.MILLISECONDS); tick++) {
+                started.abortTransactionAtBound();
+                if (hasFollowers && tick % TICKS_PER_HEARTBEAT == 0) {
+                    started.heartbeat();
+                }
+            }
+            end();
+            leadership.resign();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Long> append(Entry entry) {
+        List<ByteBuffer> fragments = Fragments.split(entry);
+        // What commits is a prefix of what was appended, so the last fragment speaks for all.
+        fragments.subList(0, fragments.size() - 1).forEach(leadership::append);
+        return leadership.append(fragments.getLast()).thenApply(applied -> Longs.fromByteArray(applied.result()));
+    }
+
+    @Override
+    public boolean stillLeads() {
+        return leadership.confirm().handle((_, failure) -> failure == null).join();
+    }
+
+    @Override
+    public boolean matchesMetalog() {
+        return shared.history().matched();
+    }
+}

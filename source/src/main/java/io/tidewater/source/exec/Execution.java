@@ -1,0 +1,56 @@
+package io.tidewater.source.exec;
+
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.Values;
+import io.tidewater.source.txn.Transaction;
+import io.tidewater.table.schema.Value;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement: what its expressions can refer to. */
+final class Execution {
+    private static final @Nullable Value[] NO_ROW = {};
+
+    final Transaction transaction;
+    final Values parameters;
+    final ZoneId zone;
+    final Datum datum = new Datum();
+
+    /** The table's row that is being read or updated. */
+    @Nullable
+    Value[] row = NO_ROW;
+
+    /** In ON CONFLICT, the row that could not be inserted. */
+    @Nullable
+    Value[] excluded = NO_ROW;
+
+    Execution(Transaction transaction, Values parameters, ZoneId zone) {
+        this.transaction = transaction;
+        this.parameters = parameters;
+        this.zone = zone;
+    }
+
+    /** Decodes a parameter or a field of COPY as it would be assigned to a column of this type. */
+    @Nullable
+    Value read(Values values, int index, DataType type) {
+        if (values.isNull(index)) {
+            return null;
+        }
+        values.read(index, type, datum);
+        return decoded(type);
+    }
+
+    /** Puts a value into {@link #datum}, for a codec to read. */
+    void load(Value value) {
+        switch (value) {
+            case Value.OfLong(long number) -> datum.setLong(number);
+            case Value.OfBytes(byte[] bytes) -> datum.setBytes(bytes);
+        }
+    }
+
+    /** A copy of what a codec has just left in {@link #datum}. */
+    Value decoded(DataType type) {
+        return type.isLong() ? new Value.OfLong(datum.asLong()) : new Value.OfBytes(datum.copyBytes());
+    }
+}

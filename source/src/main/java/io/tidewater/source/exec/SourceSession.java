@@ -1,0 +1,164 @@
+package io.tidewater.source.exec;
+
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.DriverQueries;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.pgwire.server.Session;
+import io.tidewater.pgwire.server.Statement;
+import io.tidewater.pgwire.session.TransactionMode;
+import io.tidewater.source.replica.View;
+import io.tidewater.source.schema.Table;
+import io.tidewater.source.sql.Command;
+import io.tidewater.source.txn.Reign;
+import io.tidewater.source.txn.Transaction;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to the source. Its transaction starts with the first statement that needs a table. */
+public final class SourceSession implements Session {
+    private static final String COMMIT_POSITION = "tidewater.commit_position";
+
+    private final Client client;
+    private final Supplier<Optional<Reign>> leader;
+    private final Plans plans;
+    private boolean readOnly;
+    private @Nullable Transaction transaction;
+    /** What {@code tidewater_snapshot()} took, until the transaction ends. */
+    private @Nullable View snapshot;
+
+    private long commitPosition;
+
+    public SourceSession(Client client, Supplier<Optional<Reign>> leader, Plans plans) {
+        this.plans = plans;
+        this.client = client;
+        this.leader = leader;
+    }
+
+    @Override
+    public Statement prepare(String sql, List<PgType> declaredTypes) {
+        return DriverQueries.prepare(sql, client, this).orElseGet(() -> switch (plans.parse(sql, declaredTypes)) {
+            case Command.OnRows command -> new RowStatement(this, plans, sql, command, declaredTypes);
+            case Command.Ddl ddl ->
+                new Plain(
+                        declaredTypes,
+                        List.of(),
+                        parameters -> new DdlRunner(execution(parameters, true), client).run(ddl));
+            case Command.TakeSnapshot _ ->
+                new Plain(declaredTypes, List.of(Field.of("tidewater_snapshot", PgType.INT8)), _ -> snapshotPosition());
+            case Command.ReadDigests _ ->
+                new Plain(declaredTypes, Digests.FIELDS, _ -> new Digests(snapshot(), transaction()::checkRunning));
+        });
+    }
+
+    private record Plain(List<PgType> parameterTypes, List<Field> fields, Function<Values, Result> body)
+            implements Statement {
+        @Override
+        public Result execute(Values parameters) {
+            return body.apply(parameters);
+        }
+    }
+
+    @Override
+    public void begin(TransactionMode mode) {
+        if (mode.isolation().keepsSnapshot()) {
+            throw PgException.unsupported("isolation level " + mode.isolation().sqlName())
+                    .withHint("The source runs at READ COMMITTED.");
+        }
+        readOnly = mode.readOnly();
+    }
+
+    @Override
+    public void commit() {
+        Transaction ending = detach();
+        if (ending != null) {
+            commitPosition = ending.commit().orElse(commitPosition);
+        }
+    }
+
+    @Override
+    public void rollback() {
+        Transaction ending = detach();
+        if (ending != null) {
+            ending.rollback();
+        }
+    }
+
+    @Override
+    public boolean isStandby() {
+        return leader.get().isEmpty();
+    }
+
+    @Override
+    public @Nullable String show(String name) {
+        return COMMIT_POSITION.equalsIgnoreCase(name) ? Long.toString(commitPosition) : null;
+    }
+
+    Optional<Table> findTable(String name) {
+        return transaction != null
+                ? transaction.findTable(name)
+                : Optional.ofNullable(
+                        reign().replica().state().catalog().tables().get(name));
+    }
+
+    Execution execution(Values parameters, boolean writes) {
+        if (writes && readOnly) {
+            throw new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
+        }
+        return new Execution(transaction(), parameters, client.settings().zone());
+    }
+
+    private Transaction transaction() {
+        if (transaction == null) {
+            transaction = new Transaction(reign(), client::checkCancelled, this::checkLockTimeout);
+        }
+        return transaction;
+    }
+
+    private Reign reign() {
+        return leader.get()
+                .orElseThrow(
+                        () -> new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "this source node is not the leader")
+                                .withHint(
+                                        "List all source nodes, with target_session_attrs=read-write or targetServerType=primary."));
+    }
+
+    private void checkLockTimeout(long waitedNanos) {
+        Duration limit = client.settings().getDuration("lock_timeout");
+        if (limit.isPositive() && waitedNanos >= limit.toNanos()) {
+            throw new PgException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+        }
+    }
+
+    private View snapshot() {
+        if (snapshot == null) {
+            Reign reign = transaction().reign();
+            reign.confirmLead();
+            snapshot = reign.replica().view();
+        }
+        return snapshot;
+    }
+
+    private Result snapshotPosition() {
+        return Result.Rows.ofText(
+                List.of(List.of(Long.toString(snapshot().state().head().position()))));
+    }
+
+    private @Nullable Transaction detach() {
+        Transaction ending = transaction;
+        transaction = null;
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+        return ending;
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs statements for one connection. */
+package io.tidewater.source.exec;

@@ -1,0 +1,201 @@
+package io.tidewater.source.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.source.commitlog.Entry;
+import io.tidewater.source.commitlog.LogRecord;
+import io.tidewater.source.commitlog.LogState;
+import io.tidewater.source.commitlog.Retention;
+import io.tidewater.source.schema.Table;
+import io.tidewater.source.storage.KeyRange;
+import io.tidewater.source.storage.RowStore;
+import io.tidewater.source.storage.StorageException;
+import io.tidewater.source.storage.Sweeper;
+import io.tidewater.source.storage.Sweeper.Chore;
+import io.tidewater.source.storage.Sweeper.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the log to the rows and publishes a {@link View} after each entry.
+ *
+ * <p>It starts from a {@link LogState} at the retention floor, and from rows that are at least that new. Entries whose
+ * rows it has already only move the state forward, so a long retained log does not make a restart slow.
+ */
+public final class Replica implements AutoCloseable {
+
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
+
+    private final ReentrantLock writeLock = new ReentrantLock(true);
+    private final Condition advanced = writeLock.newCondition();
+    private final EntryWriter writer = new EntryWriter();
+    private final RowStore store;
+    private final Sweeper sweeper;
+    private final Retention retention;
+    private final long rowsIndexAtStart;
+    private final long positionAtStart;
+    private volatile View view;
+    private final Thread sweeping =
+            Thread.ofPlatform().daemon().name("source-sweeper").unstarted(this::sweep);
+    private volatile boolean closed;
+
+    public Replica(RowStore store, LogState start, long retentionStepBytes) {
+        this.store = store;
+        positionAtStart = start.head().position();
+        rowsIndexAtStart = store.appliedIndex();
+        sweeper = new Sweeper(store, writeLock);
+        retention = new Retention(start, retentionStepBytes);
+        view = new View(start, store.snapshot(), sweeper.rolledBack());
+        sweeping.start();
+    }
+
+    private void sweep() {
+        while (!closed) {
+            try {
+                if (sweeper.sweep(() -> closed)) {
+                    continue;
+                }
+            } catch (StorageException e) {
+                if (!closed) {
+                    LOG.warn("Sweeping failed and will be tried again", e);
+                }
+            }
+            LockSupport.parkNanos(SWEEP_PAUSE.toNanos());
+        }
+    }
+
+    /**
+     * Takes in the next entry.
+     *
+     * @return the position before the entry's commits
+     */
+    public long apply(long index, Entry entry) {
+        writeLock.lock();
+        try {
+            LogState before = view.state();
+
+            Leftovers leftovers = new Leftovers(before);
+            LogState after = before.after(index, entry, leftovers);
+            if (index > rowsIndexAtStart) {
+                if (entry instanceof Entry.Batch batch) {
+                    writer.write(batch.blocks(), store);
+                }
+                leftovers.chores.forEach(sweeper::add);
+                store.setAppliedIndex(index);
+            }
+            retention.advance(after);
+            View previous = view;
+            view = new View(after, store.snapshot(), sweeper.rolledBack());
+            previous.close();
+            advanced.signalAll();
+            return before.head().position();
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /** The newest view, which the caller must close. */
+    public View view() {
+        while (!closed) {
+            View current = view;
+            if (current.tryShare()) {
+                return current;
+            }
+        }
+        throw new IllegalStateException("The source is shutting down");
+    }
+
+    public boolean isNewest(View other) {
+        return view.equals(other);
+    }
+
+    public LogState state() {
+        return view.state();
+    }
+
+    /** Waits until an entry after the given one has been applied, or the patience has run out. */
+    public void awaitEntryAfter(long index, Duration patience) throws InterruptedException {
+        if (state().index() > index || !writeLock.tryLock(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+            return;
+        }
+        try {
+            for (long left = patience.toNanos(); left > 0 && state().index() <= index; ) {
+                left = advanced.awaitNanos(left);
+            }
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    public long commitsApplied() {
+        return state().head().position() - positionAtStart;
+    }
+
+    public Retention.Backlog backlog() {
+        return retention.backlog();
+    }
+
+    public RowStore store() {
+        return store;
+    }
+
+    public Sweeper sweeper() {
+        return sweeper;
+    }
+
+    /** Waits for all views to be closed. No entry may be being applied. */
+    @Override
+    public void close() {
+        closed = true;
+        store.stopBackgroundWork();
+        LockSupport.unpark(sweeping);
+        Uninterruptibles.joinUninterruptibly(sweeping);
+        view.close();
+        writer.close();
+        store.close();
+    }
+
+    /** Collects what the transactions that end in an entry leave to be swept. */
+    private static final class Leftovers implements LogState.Listener {
+        final List<Chore> chores = new ArrayList<>();
+        final LogState before;
+
+        Leftovers(LogState before) {
+            this.before = before;
+        }
+
+        @Override
+        public void committed(LogRecord.Commit commit, LogState.Head head) {
+            LogState.Open open = commit.transaction() == LogRecord.UNCHUNKED
+                    ? null
+                    : before.open().get(commit.transaction());
+            if (open != null) {
+                add(commit.transaction(), Task.PURGE, open.lastChunk().deleted());
+            }
+            for (int storageId : commit.catalogChange().deadStorage()) {
+                add(-storageId, Task.DROP, List.of(Table.rangeOf(storageId)));
+            }
+        }
+
+        @Override
+        public void rolledBack(long transaction) {
+            LogState.Open open = before.open().get(transaction);
+            if (open != null) {
+                add(transaction, Task.UNDO, open.lastChunk().written());
+            }
+        }
+
+        private void add(long id, Task task, List<KeyRange> ranges) {
+            if (!ranges.isEmpty()) {
+                chores.add(new Chore(id, task, ranges));
+            }
+        }
+    }
+}

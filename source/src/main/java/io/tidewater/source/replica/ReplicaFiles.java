@@ -1,0 +1,83 @@
+package io.tidewater.source.replica;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tidewater.base.Json;
+import io.tidewater.source.commitlog.LogState;
+import io.tidewater.source.storage.RowStore;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's snapshot: RocksDB's files, and beside them the state at the retention floor, which is older. */
+public final class ReplicaFiles {
+    private static final String FLOOR_FILE = "floor-state";
+    private static final int VERSION = 1;
+
+    private ReplicaFiles() {}
+
+    public static void write(Replica replica, Path snapshot) throws IOException {
+        // In this order, so that the rows are at least as new as the floor.
+        LogState floor = replica.backlog().floor();
+        replica.store().copyTo(snapshot);
+        ByteOutput out = new ByteOutput();
+        out.write(VERSION);
+        out.writeSized(Json.bytes(floor));
+        Files.write(snapshot.resolve(FLOOR_FILE), out.toChecksummedBytes());
+    }
+
+    /** Replaces the working directory with the snapshot's rows, or with none. */
+    public static Replica open(@Nullable Path snapshot, Path working, long retentionStepBytes, boolean verifyRows)
+            throws IOException {
+        if (Files.exists(working)) {
+            MoreFiles.deleteRecursively(working, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        Files.createDirectories(working);
+        LogState floor = LogState.INITIAL;
+        if (snapshot != null) {
+            floor = readFloor(snapshot.resolve(FLOOR_FILE));
+            linkRows(snapshot, working);
+        }
+        RowStore store = new RowStore(working);
+        try {
+            if (store.appliedIndex() < floor.index()) {
+                throw new CorruptDataException("The source's snapshot lacks its rows");
+            }
+            if (verifyRows) {
+                store.verify();
+            }
+            return new Replica(store, floor, retentionStepBytes);
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private static LogState readFloor(Path file) throws IOException {
+        ByteInput in = ByteInput.ofChecksummed(file.toString(), Files.readAllBytes(file));
+        in.check(in.readByte() == VERSION, "it was written by a newer release");
+        return Json.parse(in.readSized(), LogState.class);
+    }
+
+    private static void linkRows(Path snapshot, Path working) throws IOException {
+        List<Path> files;
+        try (Stream<Path> listing = Files.list(snapshot)) {
+            files = listing.filter(file -> !file.endsWith(FLOOR_FILE)).toList();
+        }
+        for (Path file : files) {
+            Path target = working.resolve(file.getFileName());
+            // RocksDB never changes a table file, but it may append to the others.
+            if (file.toString().endsWith(".sst")) {
+                Files.createLink(target, file);
+            } else {
+                Files.copy(file, target);
+            }
+        }
+    }
+}

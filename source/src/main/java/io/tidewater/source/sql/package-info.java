@@ -1,0 +1,2 @@
+/** The source's SQL: statements and their parser. */
+package io.tidewater.source.sql;

@@ -1,0 +1,125 @@
+package io.tidewater.source.storage;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/** The stored values at one moment. Any number of threads may read it. */
+public final class RowSnapshot implements AutoCloseable {
+    private final RocksDB db;
+    private final Runnable onClose;
+    private final Snapshot snapshot;
+    private final ReadOptions options;
+
+    RowSnapshot(RocksDB db, Runnable onClose) {
+        this.db = db;
+        this.onClose = onClose;
+        snapshot = db.getSnapshot();
+        options = new ReadOptions().setSnapshot(snapshot);
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        try {
+            return db.get(options, key);
+        } catch (RocksDBException e) {
+            throw new StorageException(e);
+        }
+    }
+
+    /** Reads a range in key order. */
+    public Cursor scan(KeyRange range) {
+        return new Cursor(range, true);
+    }
+
+    /** The same for a long range, without pushing hot blocks out of the cache. */
+    public Cursor scanOnce(KeyRange range) {
+        return new Cursor(range, false);
+    }
+
+    /** Whether one seek shows that the range holds nothing. It gives up rather than wade through deleted keys. */
+    public boolean isSurelyEmpty(KeyRange range) {
+        try (Slice end = new Slice(range.to());
+                ReadOptions bounded = new ReadOptions()
+                        .setSnapshot(snapshot)
+                        .setIterateUpperBound(end)
+                        .setMaxSkippableInternalKeys(100);
+                RocksIterator iterator = db.newIterator(bounded)) {
+            iterator.seek(range.from());
+            iterator.status();
+            return !iterator.isValid();
+        } catch (RocksDBException gaveUp) {
+            return false;
+        }
+    }
+
+    /** The keys at which files begin, in order. They cut the data into parts of similar size. */
+    public List<byte[]> fileStarts() {
+        return db.getLiveFilesMetaData().stream()
+                .map(LiveFileMetaData::smallestKey)
+                .sorted(Arrays::compareUnsigned)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        db.releaseSnapshot(snapshot);
+        onClose.run();
+    }
+
+    /** Stands before the first key until {@link #next} is called. */
+    public final class Cursor implements AutoCloseable {
+        private final Slice end;
+        private final ReadOptions bounded;
+        private final RocksIterator iterator;
+        private byte @Nullable [] start;
+
+        private Cursor(KeyRange range, boolean cache) {
+            start = range.from();
+            end = new Slice(range.to());
+            bounded = new ReadOptions(true, cache).setSnapshot(snapshot).setIterateUpperBound(end);
+            iterator = db.newIterator(bounded);
+        }
+
+        public boolean next() {
+            if (start == null) {
+                iterator.next();
+            } else {
+                iterator.seek(start);
+                start = null;
+            }
+            if (iterator.isValid()) {
+                return true;
+            }
+            try {
+                // A damaged block ends the iteration too, and must not pass for the end of the range.
+                iterator.status();
+                return false;
+            } catch (RocksDBException e) {
+                throw new StorageException(e);
+            }
+        }
+
+        public byte[] key() {
+            return iterator.key();
+        }
+
+        public byte[] value() {
+            return iterator.value();
+        }
+
+        @Override
+        public void close() {
+            iterator.close();
+            bounded.close();
+            end.close();
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.tidewater.source.storage;
+
+import com.google.common.primitives.Longs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Phaser;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksObject;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * All tables' rows in one RocksDB keyspace. Each key starts with a four-byte storage id; id 0 is for bookkeeping.
+ *
+ * <p>RocksDB keeps no write-ahead log here, because the replicated log is one. A crash loses a suffix of the writes, so
+ * {@link #appliedIndex} is written after the rows that it vouches for, and the log is replayed from there. Replaying is
+ * harmless, since no write depends on what it replaces.
+ */
+public final class RowStore implements AutoCloseable {
+    private static final byte[] APPLIED_INDEX_KEY = {0, 0, 0, 0, 'a'};
+    private static final long MIB = 1 << 20;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final List<RocksObject> resources = new ArrayList<>();
+    private final Phaser snapshots = new Phaser(1);
+    private final WriteOptions writeOptions;
+    private final RocksDB db;
+
+    public RowStore(Path directory) {
+        writeOptions = owned(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+        try {
+            db = RocksDB.open(options(), directory.toString());
+        } catch (RocksDBException e) {
+            resources.forEach(RocksObject::close);
+            throw new StorageException(e);
+        }
+    }
+
+    private Options options() {
+        BlockBasedTableConfig tables = new BlockBasedTableConfig()
+                .setBlockCache(owned(new LRUCache(512 * MIB, 4)))
+                .setBlockSize(16 << 10)
+                .setFilterPolicy(owned(new BloomFilter(10)))
+                // In the cache, so that native memory does not grow with the data.
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        return owned(new Options())
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tables)
+                // The writers of one log entry touch different keys, and snapshots are taken only between entries.
+                .setUnorderedWrite(true)
+                .setWriteBufferSize(128 * MIB)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0SlowdownWritesTrigger(60)
+                .setLevel0StopWritesTrigger(80)
+                .setMaxBytesForLevelBase(512 * MIB)
+                .setTargetFileSizeBase(32 * MIB)
+                .setMaxBackgroundJobs(8)
+                .setBytesPerSync(4 * MIB)
+                .setAvoidFlushDuringShutdown(true)
+                .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
+                .setMaxLogFileSize(8 * MIB)
+                .setKeepLogFileNum(2);
+    }
+
+    private <T extends RocksObject> T owned(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+
+    /** Several threads may write at once, to different keys. */
+    public void write(RowBatch batch) {
+        if (!batch.isEmpty()) {
+            try (WriteBatch writes = batch.toNative()) {
+                run(() -> db.write(writeOptions, writes));
+            }
+        }
+    }
+
+    /** The last log entry whose rows are all here, or 0. */
+    public long appliedIndex() {
+        try {
+            byte[] value = db.get(APPLIED_INDEX_KEY);
+            return value == null ? 0 : Longs.fromByteArray(value);
+        } catch (RocksDBException e) {
+            throw new StorageException(e);
+        }
+    }
+
+    public void setAppliedIndex(long index) {
+        run(() -> db.put(writeOptions, APPLIED_INDEX_KEY, Longs.toByteArray(index)));
+    }
+
+    void deleteRange(KeyRange range) {
+        run(() -> db.deleteRange(writeOptions, range.from(), range.to()));
+    }
+
+    long approximateBytes(KeyRange range) {
+        try (Slice from = new Slice(range.from());
+                Slice to = new Slice(range.to())) {
+            return db.getApproximateSizes(List.of(new Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0];
+        }
+    }
+
+    /** Gives back the disk space of what was deleted in the range. */
+    void compact(KeyRange range) {
+        run(() -> db.compactRange(range.from(), range.to()));
+    }
+
+    /** The rows as they are now. It is a consistent state only if no write is under way. */
+    public RowSnapshot snapshot() {
+        snapshots.register();
+        return new RowSnapshot(db, snapshots::arriveAndDeregister);
+    }
+
+    /** Flushes, and makes a copy out of hard links in a directory that does not exist yet. */
+    public void copyTo(Path directory) {
+        try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            run(() -> checkpoint.createCheckpoint(directory.toString()));
+        }
+    }
+
+    /** Reads every block, and throws if one is damaged. */
+    public void verify() {
+        run(db::verifyChecksum);
+    }
+
+    /** Ends compactions, ahead of closing. */
+    public void stopBackgroundWork() {
+        db.cancelAllBackgroundWork(false);
+    }
+
+    /** Waits until every snapshot is closed, since a read of a closed database would crash the process. */
+    @Override
+    public void close() {
+        snapshots.arriveAndAwaitAdvance();
+        db.close();
+        resources.forEach(RocksObject::close);
+    }
+
+    private interface RocksCall {
+        void run() throws RocksDBException;
+    }
+
+    private static void run(RocksCall call) {
+        try {
+            call.run();
+        } catch (RocksDBException e) {
+            throw new StorageException(e);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidewater.source.txn;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.source.commitlog.Retention.Backlog;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Slows commits as a bound comes near, and refuses writes at it. What has been admitted always commits, and rollbacks are
+ * never held up.
+ */
+public final class Bounds {
+    private static final double SLOW_FROM = 0.75;
+    /** Short of the bound, so that other transactions need not be refused while one is being rolled back. */
+    private static final double ABORT_FROM = 0.95;
+
+    private static final Duration LONGEST_DELAY = Duration.ofMillis(200);
+
+    private final long maxBacklogBytes;
+    private final long maxPendingRows;
+    private volatile long pendingRows;
+    private volatile boolean diskFull;
+
+    public Bounds(long maxBacklogBytes, long maxPendingRows) {
+        this.maxBacklogBytes = maxBacklogBytes;
+        this.maxPendingRows = maxPendingRows;
+    }
+
+    public long maxBacklogBytes() {
+        return maxBacklogBytes;
+    }
+
+    public void setPendingRows(long rows) {
+        pendingRows = rows;
+    }
+
+    public void setDiskFull(boolean full) {
+        diskFull = full;
+    }
+
+    /** Why writes are being refused or slowed, if they are. */
+    public Optional<String> problem(Backlog backlog) {
+        return refusal(backlog)
+                .map(cause -> "The source refuses writes: " + cause + ".")
+                .or(() -> Optional.of(
+                                backlogFill(backlog) > pendingFill() ? "source.max_backlog" : "source.max_pending_rows")
+                        .filter(_ -> delay(backlog).isPositive())
+                        .map(bound ->
+                                "The source slows commits, because the mirror is behind by nearly " + bound + "."));
+    }
+
+    void admit(Backlog backlog) {
+        Optional<String> refusal = refusal(backlog);
+        if (refusal.isPresent()) {
+            throw new PgException(SqlState.INSUFFICIENT_RESOURCES, refusal.get())
+                    .withHint("Nothing is lost, and writes resume by themselves. `tidewater status` names the cause.");
+        }
+    }
+
+    Duration delay(Backlog backlog) {
+        double nearness = (Math.max(backlogFill(backlog), pendingFill()) - SLOW_FROM) / (1 - SLOW_FROM);
+        return nearness <= 0
+                ? Duration.ZERO
+                : Duration.ofNanos((long) (LONGEST_DELAY.toNanos() * Math.min(1, nearness * nearness)));
+    }
+
+    OptionalLong transactionToAbort(Backlog backlog) {
+        return diskFull || backlog.bytes() >= ABORT_FROM * maxBacklogBytes ? backlog.heldBy() : OptionalLong.empty();
+    }
+
+    PgException abortedAtBound() {
+        return new PgException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "the transaction was rolled back, because the log kept since it began "
+                                + (diskFull ? "has filled the disk" : "reached source.max_backlog"))
+                .withHint("Commit sooner, or make room for more log.");
+    }
+
+    private Optional<String> refusal(Backlog backlog) {
+        if (diskFull) {
+            return Optional.of("the source's disk is full");
+        }
+        if (backlog.bytes() >= maxBacklogBytes) {
+            return Optional.of(
+                    "the log held for capture has reached source.max_backlog (%d bytes)".formatted(maxBacklogBytes));
+        }
+        if (pendingRows >= maxPendingRows) {
+            return Optional.of("the rows that apply has not reached have reached source.max_pending_rows (%d)"
+                    .formatted(maxPendingRows));
+        }
+        return Optional.empty();
+    }
+
+    /** Log that only an open transaction holds does not count: slowing the others would not end that transaction. */
+    private double backlogFill(Backlog backlog) {
+        return (double) backlog.unpublishedBytes() / maxBacklogBytes;
+    }
+
+    private double pendingFill() {
+        return (double) pendingRows / maxPendingRows;
+    }
+}

@@ -1,0 +1,200 @@
+package io.tidewater.source.txn;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.source.commitlog.Block;
+import io.tidewater.source.commitlog.Entry;
+import io.tidewater.source.commitlog.LogRecord;
+import io.tidewater.source.storage.RowBatch.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gathers the records of many transactions into few log entries. Each connection has at most one record waiting, which
+ * bounds the queue.
+ *
+ * <p>If one entry's fate is unknown, the locks of its transactions can never be released safely. So the first failure
+ * stops all of this for good, and the reign with it.
+ */
+final class GroupCommit {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
+    /** One entry is synced while the one before it is applied. Meanwhile the next one fills. */
+    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+    private static final int BLOCK_BYTES = 96 << 10;
+    private static final int ENTRY_BYTES = 8 << 20;
+
+    /** A large record comes with a block of its own, compressed by its sender. */
+    private record Waiting(
+            LogRecord record, Span changes, @Nullable Block ownBlock, CompletableFuture<Long> done) {}
+
+    private final CommitLog log;
+    private final Function<List<Block>, Entry> entryOf;
+    private final Queue<Waiting> queue = new ConcurrentLinkedQueue<>();
+    private final Map<Long, CompletableFuture<Long>> inFlight = new ConcurrentHashMap<>();
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("source-group-commit").unstarted(this::run);
+    private long entriesSent;
+private volatile boolean idle;
+    private volatile boolean entryWanted;
+    private volatile boolean stopped;
+
+    GroupCommit(CommitLog log, Function<List<Block>, Entry> entryOf) {
+        this.log = log;
+        this.entryOf = entryOf;
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /**
+     * Returns once the record is durable and applied, with its position if it is a commit.
+     *
+     * @throws PgException 40003 if it may or may not be in the log, 25006 if it is not
+     */
+    long submit(LogRecord record, Span changes) {
+        Block own = changes.length() >= BLOCK_BYTES ? Block.of(List.of(record), List.of(changes)) : null;
+        Waiting waiting = new Waiting(record, changes, own, new CompletableFuture<>());
+        queue.add(waiting);
+        if (stopped) {
+            refuseQueued();
+        } else if (idle) {
+            LockSupport.unpark(thread);
+        }
+        try {
+            return waiting.done().join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof PgException refusal
+                    ? refusal
+                    : new PgException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "this node lost the lead while committing, so the outcome is unknown",
+                            e);
+        }
+    }
+
+    /** Sends an entry soon, even an empty one. */
+    void requestEntry() {
+        entryWanted = true;
+        LockSupport.unpark(thread);
+    }
+
+    boolean stopped() {
+        return stopped;
+    }
+
+    void stop() {
+        stopped = true;
+        LockSupport.unpark(thread);
+        refuseQueued();
+        inFlight.values().forEach(entry -> entry.completeExceptionally(new IllegalStateException("The reign ended")));
+    }
+
+    private void refuseQueued() {
+        for (Waiting waiting = queue.poll(); waiting != null; waiting = queue.poll()) {
+            waiting.done().completeExceptionally(Reign.lostLead());
+        }
+    }
+
+    private void run() {
+        try {
+            while (!stopped) {
+                if (inFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+                    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+                } else if (entryWanted || !queue.isEmpty()) {
+                    entryWanted = false;
+                    sendEntry();
+                } else {
+                    idle = true;
+                    if (queue.isEmpty()) {
+                        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+                    }
+                    idle = false;
+                }
+            }
+        } finally {
+            stop();
+        }
+    }
+
+    private void sendEntry() {
+        List<Waiting> group = new ArrayList<>();
+        long bytes = 0;
+        for (Waiting next; bytes < ENTRY_BYTES && (next = queue.poll()) != null; ) {
+            group.add(next);
+            bytes += next.changes().length();
+        }
+        CompletableFuture<Long> applied = new CompletableFuture<>();
+        long number = entriesSent++;
+inFlight.put(number, applied);
+        var _ = applied.whenComplete((position, failure) -> {
+            inFlight.remove(number);
+            LockSupport.unpark(thread);
+            finish(group, position, failure);
+        });
+        try {
+            var _ = log.append(entryOf.apply(blocksOf(group))).whenComplete((position, failure) -> {
+                if (failure == null) {
+                    applied.complete(position);
+                } else {
+                    applied.completeExceptionally(failure);
+                }
+            });
+        } catch (RuntimeException | OutOfMemoryError e) {
+            applied.completeExceptionally(e);
+        }
+    }
+
+    private static List<Block> blocksOf(List<Waiting> group) {
+        List<Block> blocks = new ArrayList<>();
+        int start = 0;
+        int bytes = 0;
+        for (int i = 0; i < group.size(); i++) {
+            bytes += group.get(i).changes().length();
+            Block own = group.get(i).ownBlock();
+            boolean last = i + 1 == group.size() || group.get(i + 1).ownBlock() != null;
+            if (own != null || last || bytes >= BLOCK_BYTES) {
+                List<Waiting> run = group.subList(start, i + 1);
+                blocks.add(
+                        own != null
+                                ? own
+                                : Block.of(
+                                        run.stream().map(Waiting::record).toList(),
+                                        run.stream().map(Waiting::changes).toList()));
+                start = i + 1;
+                bytes = 0;
+            }
+        }
+        return blocks;
+    }
+
+    private void finish(List<Waiting> group, @Nullable Long positionBefore, @Nullable Throwable failure) {
+        if (positionBefore != null) {
+            long position = positionBefore;
+            for (Waiting waiting : group) {
+                waiting.done().complete(waiting.record() instanceof LogRecord.Commit ? ++position : 0);
+            }
+            return;
+        }
+        if (!stopped) {
+            LOG.warn("A log entry did not commit ({}), so open transactions are rolled back", String.valueOf(failure));
+        }
+        // Before anyone is woken and lets go of a lock.
+        stopped = true;
+        Throwable cause = new IllegalStateException("No reply", failure);
+        group.forEach(waiting -> waiting.done().completeExceptionally(cause));
+    }
+}

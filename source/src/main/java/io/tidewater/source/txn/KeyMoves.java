@@ -1,0 +1,86 @@
+package io.tidewater.source.txn;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Where rows went whose key was updated lately. A statement that waited for such a row must follow it, as in PostgreSQL.
+ * Memory is bounded, so a statement that would need a forgotten move fails rather than miss the row.
+ */
+final class KeyMoves {
+    private static final int MAX_MOVES = 100_000;
+    private static final int MAX_MOVES_PER_TRANSACTION = 20_000;
+
+    /** One row, for as long as it keeps its key. */
+    record RowId(byte[] key, int birth) {
+        private ByteBuffer comparable() {
+            return ByteBuffer.wrap(Bytes.concat(key, Ints.toByteArray(birth)));
+        }
+    }
+
+    /** The moves of one transaction. */
+    static final class Moves {
+        private final Map<ByteBuffer, RowId> targets = new HashMap<>();
+        private boolean incomplete;
+        private volatile long position = Long.MAX_VALUE;
+
+        void add(RowId from, RowId to) {
+            if (targets.size() < MAX_MOVES_PER_TRANSACTION) {
+                targets.put(from.comparable(), to);
+            } else {
+                incomplete = true;
+            }
+        }
+
+        void committedAt(long commitPosition) {
+            position = commitPosition;
+        }
+    }
+
+    private final Deque<Moves> recent = new ArrayDeque<>();
+    private int count;
+    private long forgottenThrough;
+
+    /** Called before the transaction commits, so that whoever gets its locks next finds its moves. */
+    synchronized void add(Moves moves) {
+        recent.add(moves);
+        count += moves.targets.size();
+        while (count > MAX_MOVES && recent.getFirst().position != Long.MAX_VALUE) {
+            Moves oldest = recent.removeFirst();
+            count -= oldest.targets.size();
+            forgottenThrough = Math.max(forgottenThrough, oldest.position);
+        }
+    }
+
+    /** Where a row went that existed at the given position and is gone now. Empty if it was deleted. */
+    synchronized Optional<RowId> follow(RowId row, long seenAtPosition) {
+        boolean unsure = forgottenThrough > seenAtPosition;
+        ByteBuffer wanted = row.comparable();
+        for (Iterator<Moves> newestFirst = recent.descendingIterator(); newestFirst.hasNext(); ) {
+            Moves moves = newestFirst.next();
+            if (moves.position > seenAtPosition) {
+                RowId target = moves.targets.get(wanted);
+                if (target != null) {
+                    return Optional.of(target);
+                }
+                unsure |= moves.incomplete;
+            }
+        }
+        if (unsure) {
+            throw new PgException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "a row may have been moved by a concurrent update of many keys")
+                    .withHint("Run the transaction again.");
+        }
+        return Optional.empty();
+    }
+}

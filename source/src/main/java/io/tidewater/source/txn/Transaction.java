@@ -1,0 +1,366 @@
+package io.tidewater.source.txn;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.source.commitlog.Change;
+import io.tidewater.source.commitlog.LogRecord;
+import io.tidewater.source.lock.DeadlockException;
+import io.tidewater.source.lock.Locker;
+import io.tidewater.source.lock.RowLocks;
+import io.tidewater.source.replica.View;
+import io.tidewater.source.schema.RowCodec;
+import io.tidewater.source.schema.Table;
+import io.tidewater.source.storage.KeyRange;
+import io.tidewater.source.storage.RowBatch.Span;
+import io.tidewater.source.txn.KeyMoves.RowId;
+import io.tidewater.table.row.Operation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A READ COMMITTED transaction. An error in any statement ends it, so nothing is ever undone in part.
+ *
+ * <p>Its changes and row locks stay in memory until it commits or they outgrow a chunk. A chunk goes into the log at
+ * once and is stored as provisional rows, which then serve as the locks: memory stays flat however large it grows. Locks
+ * are released only once the record that covers them has been applied.
+ *
+ * <p>It is used by one connection's thread. The methods are synchronized because the reign may roll it back.
+ */
+public final class Transaction {
+    /** In heap, which is about three times the size in the log. */
+    private static final long CHUNK_BYTES = 3 << 20;
+    /** The size from which a transaction counts toward, and yields to, the budget of all. */
+    private static final long SMALL_CHUNK_BYTES = 128 << 10;
+
+    private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    private static final byte[] END_LOCK_PREFIX = {0, 0, 0, 0, 't'};
+
+    private final Reign reign;
+    private final Locker locker;
+    private final Runnable checkCancelled;
+    private final long startMicros;
+    private final WriteSet writes = new WriteSet();
+    private final OwnCatalog catalog = new OwnCatalog();
+    private final List<RowLocks.Held> rowLocks = new ArrayList<>();
+    /** Whether each is exclusive. */
+    private final Map<String, Boolean> tableLocks = new HashMap<>();
+
+    private final AtomicReference<@Nullable PgException> condemned = new AtomicReference<>();
+    private KeyMoves.@Nullable Moves moves;
+    /** Held by a chunked transaction until it ends, so that those who meet its rows have something to wait for. */
+    private RowLocks.@Nullable Held endLock;
+
+    private long id = LogRecord.UNCHUNKED;
+    private long budgetedBytes;
+    private boolean triedToWrite;
+    private boolean ended;
+
+    /**
+     * @param checkCancelled throws if the client has given up on the statement
+     * @param checkLockTimeout throws if a wait of so many nanoseconds is too long
+     */
+    public Transaction(Reign reign, Runnable checkCancelled, LongConsumer checkLockTimeout) {
+        this.reign = reign;
+        this.checkCancelled = checkCancelled;
+        locker = new Locker(reign.contention, waitedNanos -> {
+            checkRunning();
+            checkLockTimeout.accept(waitedNanos);
+        });
+        startMicros = reign.nowMicros();
+    }
+
+    public long startMicros() {
+        return startMicros;
+    }
+
+    public Reign reign() {
+        return reign;
+    }
+
+    public void checkRunning() {
+        checkAlive();
+        checkCancelled.run();
+    }
+
+    /** Starts a statement that writes, if the bounds allow, and returns the birth for the rows that it creates. */
+    public int beginWrite() {
+        checkAlive();
+        reign.admitWrite();
+        triedToWrite = true;
+        return reign.newBirth();
+    }
+
+    /** The table as this transaction sees it, which others may change until it is locked. */
+    public synchronized Optional<Table> findTable(String name) {
+        return catalog.find(name, reign.replica.state().catalog());
+    }
+
+    /** Locks a name, whether or not a table has it. */
+    public synchronized Optional<Table> lockTable(String name, boolean exclusive) {
+        checkAlive();
+        Boolean held = tableLocks.get(name);
+        if (held == null || (exclusive && !held)) {
+            try {
+                reign.tableLocks.acquire(name, exclusive, locker);
+            } catch (DeadlockException e) {
+                throw deadlock(e);
+            }
+            tableLocks.put(name, exclusive);
+        }
+        return findTable(name);
+    }
+
+    public int newTableId() {
+        return reign.newTableId();
+    }
+
+    /** The caller holds the exclusive locks on both names. A table that is dropped has no {@code after}. */
+    public synchronized void changeTable(Change.Action action, @Nullable Table before, @Nullable Table after) {
+        checkAlive();
+        catalog.replace(before, after);
+        writes.add(new Change.Ddl(action, Objects.requireNonNull(after == null ? before : after)));
+    }
+
+    public synchronized Scan scan(KeyRange range) {
+        checkAlive();
+        return new Scan(reign.replica.view(), id, range, range.isEmpty() ? List.of() : writes.latestIn(range));
+    }
+
+    /** Locks a key and returns what is there now. Follow it with {@link #write} or {@link #unlockUnwritten}. */
+    public synchronized Version lock(byte[] key) {
+        checkAlive();
+        Change.Row own = writes.latest(key);
+        if (own != null) {
+            return Version.own(own);
+        }
+        while (true) {
+            acquire(key);
+            Version found;
+            try (View view = reign.replica.view()) {
+                found = Version.stored(key, view.rows().get(key), view, id);
+            }
+            if (found.lockedBy() == Version.UNLOCKED) {
+                return found;
+            }
+            // Its writer may come back to this row, and must not find us in the way.
+            unlockUnwritten(key);
+            acquire(endLockKey(found.lockedBy()));
+            rowLocks.removeLast().release();
+            checkAlive();
+        }
+    }
+
+    /**
+     * Locks a row that a scan found and returns its newest version, which may have another key. Null if it has been
+     * deleted since, even if another row has taken its key.
+     */
+    public synchronized @Nullable Version lockRow(Version seen, Scan scan) {
+        checkAlive();
+        if (seen.lockedBy() == Version.UNLOCKED && writes.latest(seen.key()) == null) {
+            acquire(seen.key());
+            if (reign.replica.isNewest(scan.view())) {
+                return seen;
+            }
+        }
+        RowId row = new RowId(seen.key(), RowCodec.birth(Objects.requireNonNull(seen.row())));
+        while (row != null) {
+            Version newest = lock(row.key());
+            if (newest.row() != null && RowCodec.birth(newest.row()) == row.birth()) {
+                return newest;
+            }
+            unlockUnwritten(row.key());
+            row = reign.keyMoves
+                    .follow(row, scan.view().state().head().position())
+                    .orElse(null);
+        }
+        return null;
+    }
+
+    /**
+     * Locks some keys and, with one seek instead of a lookup each, tries to show that none of them has a row. If it
+     * cannot, it leaves none of them locked.
+     */
+    public synchronized boolean lockIfAllAbsent(List<byte[]> keys) {
+        checkAlive();
+        int lockedBefore = rowLocks.size();
+        byte[] least = keys.getFirst();
+        byte[] greatest = least;
+        boolean fresh = true;
+        for (int i = 0; i < keys.size() && fresh; i++) {
+            byte[] key = keys.get(i);
+            // A lock that we hold already means a key that we wrote, or one that is in the list twice.
+            fresh = acquire(key);
+            least = Arrays.compareUnsigned(key, least) < 0 ? key : least;
+            greatest = Arrays.compareUnsigned(key, greatest) > 0 ? key : greatest;
+        }
+        try (View view = reign.replica.view()) {
+            if (fresh && view.rows().isSurelyEmpty(KeyRange.closed(least, greatest))) {
+                return true;
+            }
+        }
+        while (rowLocks.size() > lockedBefore) {
+            rowLocks.removeLast().release();
+        }
+        return false;
+    }
+
+    /** Gives back the lock that was just taken on a key, if this transaction has no change there to protect. */
+    public synchronized void unlockUnwritten(byte[] key) {
+        if (!rowLocks.isEmpty() && rowLocks.getLast().isOn(key) && writes.latest(key) == null) {
+            rowLocks.removeLast().release();
+        }
+    }
+
+    /** Changes a locked key. */
+    public synchronized void write(Operation operation, Version locked, byte[] row) {
+        checkAlive();
+        writes.add(new Change.Row(operation, locked.key(), row, locked.committed()));
+    }
+
+    /** Notes that a delete and an insert were one row changing its key. */
+    public synchronized void moved(byte[] oldKey, int oldBirth, byte[] newKey, int newBirth) {
+        if (moves == null) {
+            moves = new KeyMoves.Moves();
+        }
+        moves.add(new RowId(oldKey, oldBirth), new RowId(newKey, newBirth));
+    }
+
+    /** Moves the changes into the log if they have grown large. Call it when every locked key has been written. */
+    public synchronized void spillIfLarge() {
+        long bytes = writes.heapBytes();
+        if (bytes - budgetedBytes < SMALL_CHUNK_BYTES) {
+            return;
+        }
+        long allBuffered = reign.bufferedBytes.addAndGet(bytes - budgetedBytes);
+        budgetedBytes = bytes;
+        if (bytes >= CHUNK_BYTES || allBuffered >= BUDGET_BYTES) {
+            spill();
+        }
+    }
+
+    private void spill() {
+        checkRunning();
+        reign.admitWrite();
+        reign.throttle();
+        if (id == LogRecord.UNCHUNKED) {
+            id = reign.newTransactionId();
+            acquire(endLockKey(id));
+            endLock = rowLocks.removeLast();
+            reign.chunked.put(id, this);
+        }
+        try {
+            reign.groupCommit.submit(writes.chunkRecord(id), writes.drain(true));
+        } catch (PgException e) {
+            // Whatever became of the chunk, the next reign rolls this transaction back.
+            throw Reign.lostLead();
+        }
+        releaseRows();
+    }
+
+    /** Returns the commit's position, if anything was changed. The transaction is over even if this throws. */
+    public synchronized OptionalLong commit() {
+        try {
+            checkAlive();
+            if (writes.isEmpty() && id == LogRecord.UNCHUNKED) {
+                if (triedToWrite) {
+                    // That no row matched is an answer too.
+                    reign.confirmLead();
+                }
+                return OptionalLong.empty();
+            }
+            reign.throttle();
+            Span changes = writes.drain(false);
+            if (moves != null) {
+                reign.keyMoves.add(moves);
+            }
+            long position =
+                    reign.groupCommit.submit(new LogRecord.Commit(id, writes.digest(), catalog.change()), changes);
+            if (moves != null) {
+                moves.committedAt(position);
+            }
+            release();
+            return OptionalLong.of(position);
+        } finally {
+            rollback();
+        }
+    }
+
+    public synchronized void rollback() {
+        if (ended) {
+            return;
+        }
+        try {
+            if (id != LogRecord.UNCHUNKED) {
+                reign.groupCommit.submit(new LogRecord.Abort(id), Span.EMPTY);
+            }
+        } catch (PgException reignIsOver) {
+            // The next takeover rolls it back.
+        } finally {
+            release();
+        }
+    }
+
+    /** Makes all further work fail, from any thread. Returns false if that was done already. */
+    boolean condemn(PgException reason) {
+        return condemned.compareAndSet(null, reason);
+    }
+
+    private void checkAlive() {
+        PgException reason = condemned.get();
+        if (reason != null) {
+            throw reason;
+        }
+        if (reign.isOver()) {
+            throw Reign.lostLead();
+        }
+    }
+
+    /** False if the lock was ours already. */
+    private boolean acquire(byte[] key) {
+        try {
+            RowLocks.Held held = reign.rowLocks.acquire(key, locker);
+            return held != null && rowLocks.add(held);
+        } catch (DeadlockException e) {
+            throw deadlock(e);
+        }
+    }
+
+    private void release() {
+        ended = true;
+        writes.clear();
+        releaseRows();
+        if (endLock != null) {
+            reign.chunked.remove(id);
+            endLock.release();
+        }
+        tableLocks.keySet().forEach(name -> reign.tableLocks.release(name, locker));
+    }
+
+    private void releaseRows() {
+        rowLocks.forEach(RowLocks.Held::release);
+        rowLocks.clear();
+        if (budgetedBytes > 0) {
+            reign.bufferedBytes.addAndGet(-budgetedBytes);
+            budgetedBytes = 0;
+        }
+    }
+
+    private static byte[] endLockKey(long transaction) {
+        return Bytes.concat(END_LOCK_PREFIX, Longs.toByteArray(transaction));
+    }
+
+    private static PgException deadlock(DeadlockException cause) {
+        return new PgException(SqlState.DEADLOCK_DETECTED, "deadlock detected", cause);
+    }
+}

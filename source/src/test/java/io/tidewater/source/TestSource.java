@@ -1,0 +1,104 @@
+package io.tidewater.source;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.base.Secret;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.TestNodes;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** Source nodes in this process, with real sockets and disks, capturing into a store in memory. */
+final class TestSource implements AutoCloseable {
+    final MemoryStore bucket = new MemoryStore();
+    final ClusterConfig config;
+    private final FaultyStore store = new FaultyStore(bucket);
+    private final Map<NodeSpec, Node> running = new ConcurrentHashMap<>();
+
+    TestSource(Path directory, int nodes, Map<String, String> settings) {
+        config = ClusterConfig.generate(TestNodes.onLoopback(Role.SOURCE, nodes, directory), settings)
+                .withSettings(Map.of("capture.interval", "30ms"));
+        nodes().forEach(this::start);
+        awaitLeader();
+    }
+
+    TestSource(Path directory) {
+        this(directory, 1, Map.of());
+    }
+
+    List<NodeSpec> nodes() {
+        return config.nodes();
+    }
+
+    void start(NodeSpec node) {
+        running.put(node, SourceNode.start(new NodeContext(config, node, false, Environment.SYSTEM), store));
+    }
+
+    void stop(NodeSpec node) {
+        running.remove(node).close();
+    }
+
+    void setStoreReachable(boolean reachable) {
+        store.follow((_, _) -> reachable ? FaultyStore.Fault.NONE : FaultyStore.Fault.REFUSED);
+    }
+
+    NodeReport report(NodeSpec node) {
+        return running.get(node).report();
+    }
+
+    /** Waits for a leader that takes writes, and for every running node to have caught up. */
+    NodeSpec awaitLeader() {
+        Eventually.until(
+                "all nodes serve, and one leads",
+                () -> running.values().stream().allMatch(node -> node.report().serving()) && leader().isPresent());
+        return leader().orElseGet(this::awaitLeader);
+    }
+
+    Optional<NodeSpec> leader() {
+        return running.entrySet().stream()
+                .filter(node -> node.getValue().report().leader())
+                .map(Map.Entry::getKey)
+                .findAny();
+    }
+
+    long gauge(String name) {
+        return leader().map(node -> (long) report(node).gauge(name).orElse(-1)).orElse(-1L);
+    }
+
+    void awaitCaptured() {
+        Eventually.until("capture has caught up", () -> {
+            long position = gauge(Gauges.SOURCE_POSITION);
+            return position >= 0 && gauge(Gauges.CAPTURED_POSITION) == position;
+        });
+    }
+
+    /** Connects to whichever node leads. */
+    Sql connect() throws SQLException {
+        return connect(
+                nodes().stream().map(NodeSpec::address).collect(Collectors.joining(",")),
+                "targetServerType=primary&hostRecheckSeconds=0");
+    }
+
+    Sql connect(String addresses, String options) throws SQLException {
+        return Sql.connect("jdbc:postgresql://%s/tidewater?user=tidewater&password=%s&%s"
+                .formatted(addresses, config.secret(Secret.OWNER_PASSWORD), options));
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(running.keySet()).forEach(this::stop);
+    }
+}
