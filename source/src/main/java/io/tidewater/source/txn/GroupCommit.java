@@ -8,8 +8,8 @@ import io.tidewater.source.commitlog.LogRecord;
 import io.tidewater.source.storage.RowBatch.Span;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +47,7 @@ final class GroupCommit {
     private final Thread thread =
             Thread.ofPlatform().daemon().name("source-group-commit").unstarted(this::run);
     private long entriesSent;
-private volatile boolean idle;
+    private volatile boolean idle;
     private volatile boolean entryWanted;
     private volatile boolean stopped;
 
@@ -139,7 +139,7 @@ private volatile boolean idle;
         }
         CompletableFuture<Long> applied = new CompletableFuture<>();
         long number = entriesSent++;
-inFlight.put(number, applied);
+        inFlight.put(number, applied);
         var _ = applied.whenComplete((position, failure) -> {
             inFlight.remove(number);
             LockSupport.unpark(thread);
