@@ -114,7 +114,9 @@ final class Term implements CommitLog {
     public CompletableFuture<Long> append(Entry entry) {
         List<ByteBuffer> fragments = Fragments.split(entry);
         // What commits is a prefix of what was appended, so the last fragment speaks for all.
-        for (ByteBuffer fragment : fragments.subList(0, fragments.size() - 1)) { var _ = leadership.append(fragment); }
+        for (ByteBuffer fragment : fragments.subList(0, fragments.size() - 1)) {
+            var _ = leadership.append(fragment);
+        }
         return leadership.append(fragments.getLast()).thenApply(applied -> Longs.fromByteArray(applied.result()));
     }
 
