@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +98,9 @@ public final class Capture {
             return new NodeReport(false, false, problem.stream().toList(), Map.of());
         }
         MetalogEntry published = current.pipeline().published();
-        List<String> problems = problem.map(List::of).orElseGet(current.pipeline()::problems);
+        List<String> problems = Stream.concat(problem.stream(), current.pipeline().problems().stream())
+                .distinct()
+                .toList();
         return new NodeReport(
                 true,
                 true,

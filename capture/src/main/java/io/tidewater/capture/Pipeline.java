@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 final class Pipeline {
     /** The longest that a step waits, and so the most by which a cut can be late. */
     private static final Duration TICK = Duration.ofMillis(10);
+    /** A store that swallows requests gives no error to report until they time out. */
+    private static final Duration SILENCE = Duration.ofSeconds(5);
 
     private final Environment environment;
     private final ChangeSource source;
@@ -26,6 +28,8 @@ final class Pipeline {
     private final Batcher batcher;
     private final ChainWriter writer;
     private final long fenceSlot;
+    private long seenSlot;
+    private volatile long progressNanos;
 
     Pipeline(
             Environment environment,
@@ -39,6 +43,7 @@ final class Pipeline {
         this.options = options;
         this.writer = writer;
         this.fenceSlot = writer.last().slot();
+        this.progressNanos = environment.nanoTime();
         this.uploader = new Uploader(environment, store, writer.epoch());
         this.publisher = new Publisher(environment, source, writer, fence, options);
         this.batcher = new Batcher(fence.through(), options.batchBytes(), uploader, publisher);
@@ -47,6 +52,10 @@ final class Pipeline {
     /** After an exception the pipeline is finished. */
     void step() {
         boolean idle = publisher.isIdle();
+        if (idle || writer.last().slot() != seenSlot) {
+            seenSlot = writer.last().slot();
+            progressNanos = environment.nanoTime();
+        }
         Optional<CompletableFuture<?>> blocker = uploader.blocker(options.inFlightBytes());
         OptionalLong caughtUpMicros = OptionalLong.empty();
         if (blocker.isPresent()) {
@@ -81,9 +90,14 @@ final class Pipeline {
     }
 
     List<String> problems() {
-        return Stream.of(uploader.trouble(), publisher.trouble())
+        List<String> known = Stream.of(uploader.trouble(), publisher.trouble())
                 .flatMap(Optional::stream)
                 .toList();
+        Duration waited = Duration.ofNanos(environment.nanoTime() - progressNanos);
+        return known.isEmpty() && waited.compareTo(SILENCE) > 0
+                ? List.of(
+                        "Capture has waited %d s for the store or the source to answer.".formatted(waited.toSeconds()))
+                : known;
     }
 
     void stop() {

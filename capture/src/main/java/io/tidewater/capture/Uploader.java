@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
@@ -20,12 +21,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** Encodes a buffer's tables side by side, and stores all their segments as one object named with this epoch. */
 final class Uploader {
-    /** Hedging after this long, plus the time per megabyte, sends about one upload in a hundred twice. */
+    /** An upload is sent again after this long plus the time per megabyte, which about 1% of S3's PUTs exceed. */
     private static final Duration PATIENCE = Duration.ofMillis(170);
 
     private static final Duration PATIENCE_PER_MEGABYTE = Duration.ofMillis(30);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(800);
+    private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
 
     private record InFlight(CompletableFuture<?> done, long weight) {}
 
@@ -120,6 +122,7 @@ final class Uploader {
         Duration patience =
                 PATIENCE.plus(PATIENCE_PER_MEGABYTE.multipliedBy(bytes.length).dividedBy(1 << 20));
         Duration pause = FIRST_PAUSE;
+        long startNanos = environment.nanoTime();
         while (!stopped) {
             try {
                 // Only this epoch's one writer uses the name, so an object that exists is from an earlier attempt.
@@ -127,11 +130,11 @@ final class Uploader {
                 trouble = Optional.empty();
                 return;
             } catch (StoreException e) {
-                if (pause.equals(LONGEST_PAUSE)) {
+                if (environment.nanoTime() - startNanos > REPORT_AFTER.toNanos()) {
                     trouble = Optional.of("Capture cannot upload changes: " + e.getMessage());
                 }
                 environment.sleep(pause);
-                pause = pause.equals(LONGEST_PAUSE) ? pause : pause.multipliedBy(2);
+                pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE);
             }
         }
         throw new CancellationException("Capture has stopped");

@@ -19,6 +19,7 @@ import io.tidewater.testkit.FaultyStore.Verb;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,6 +117,28 @@ class CaptureTest {
         assertThat(published().changes).isEqualTo(successor.committed);
         assertThat(source.publishedPosition).isZero();
         assertThat(stale.report().serving()).isFalse();
+    }
+
+    @Test
+    void aStoreThatNeverAnswersShowsInTheReport() {
+        FaultyStore faulty = new FaultyStore(store);
+        Capture waiting = capture(faulty, source);
+        waiting.step();
+        createTable(source);
+        List<String> problems = new ArrayList<>();
+        faulty.once(
+                Verb.CREATE,
+                "metalog/",
+                () -> {
+                    environment.sleep(Duration.ofSeconds(8));
+                    problems.addAll(waiting.report().problems());
+                },
+                Fault.NONE);
+
+        run(waiting, Duration.ofSeconds(10));
+
+        assertThat(problems).singleElement().asString().contains("waited 8 s");
+        assertThat(waiting.report().problems()).isEmpty();
     }
 
     @Test
