@@ -22,7 +22,7 @@ public enum Secret {
         return "secret." + name().toLowerCase(Locale.ROOT);
     }
 
-    static String generate() {
+    public static String generate() {
         byte[] bytes = new byte[20];
         new SecureRandom().nextBytes(bytes);
         return HexFormat.of().formatHex(bytes);

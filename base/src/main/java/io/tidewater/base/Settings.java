@@ -52,6 +52,36 @@ public final class Settings {
     // Query nodes: sessions
     public static final Setting<Long> QUERY_MAX_CONNECTIONS =
             count("query.max_connections", "2000", "Connections that each query node accepts.");
+    public static final Setting<OptionalLong> QUERY_MEMORY = automaticBytes(
+            "query.memory",
+            "Memory for joins, groups and sorts on each query node, outside its heap. `auto` is half as much as the heap.");
+    public static final Setting<Long> QUERY_SPILL = add(
+            "query.spill",
+            "8GB",
+            "Disk that heavy queries may use on each query node when memory runs out.",
+            Units::bytes);
+    public static final Setting<Duration> QUERY_QUICK_TIME =
+            duration("query.quick_time", "500ms", "Processor time after which a query counts as heavy.");
+    public static final Setting<Long> QUERY_HEAVY_QUERIES =
+            count("query.heavy_queries", "6", "Heavy queries that run at once on each query node. Others wait.");
+    public static final Setting<OptionalLong> QUERY_HEAVY_THREADS = add(
+            "query.heavy_threads",
+            "auto",
+            "Threads that the heavy queries of a query node share. `auto` is a quarter of the cores.",
+            text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(positive(Units.count(text))));
+    public static final Setting<Long> QUERY_RESULT_CACHE = add(
+            "query.result_cache",
+            "64MB",
+            "Heap for answers that are reused at the same position. `0` turns that off.",
+            Units::bytes);
+
+    // Encryption
+    public static final Setting<String> TLS_CERTIFICATE = text(
+            "tls.certificate",
+            "",
+            "The absolute path of a PEM certificate chain. With it the SQL ports offer TLS, and require it of other hosts.");
+    public static final Setting<String> TLS_KEY =
+            text("tls.key", "", "The absolute path of that certificate's private key, in unencrypted PKCS #8 PEM.");
 
     // Store
     public static final Setting<String> STORE_LATENCY = choice(

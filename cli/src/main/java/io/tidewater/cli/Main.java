@@ -10,6 +10,7 @@ import io.tidewater.cli.command.NodeCommand;
 import io.tidewater.cli.command.StartCommand;
 import io.tidewater.cli.command.StatusCommand;
 import io.tidewater.cli.command.UpCommand;
+import io.tidewater.cli.command.UserCommand;
 import io.tidewater.cli.command.VersionCommand;
 import io.tidewater.objects.StoreException;
 import java.sql.SQLException;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             EnvCommand.class,
             BenchCommand.class,
+            UserCommand.class,
             VersionCommand.class,
         })
 public final class Main {

@@ -72,6 +72,12 @@ public record Addresses(ClusterConfig config) {
                 .orElseThrow(() -> new UserError("The cluster has no query node."));
     }
 
+    /** The libpq URL by which a read-only user reaches {@code live}. */
+    public String liveUrl(String user, String password) {
+        return "postgresql://%s:%s@%s/live"
+                .formatted(encoded(user), encoded(password), hosts(config.nodes(Role.QUERY)));
+    }
+
     private String libpq(Role role, String database) {
         return "postgresql://%s:%s@%s/%s"
                 .formatted(ClusterConfig.OWNER, password(), hosts(config.nodes(role)), database);
@@ -83,7 +89,11 @@ public record Addresses(ClusterConfig config) {
     }
 
     private String password() {
-        return URLEncoder.encode(config.secret(Secret.OWNER_PASSWORD), UTF_8).replace("+", "%20");
+        return encoded(config.secret(Secret.OWNER_PASSWORD));
+    }
+
+    private static String encoded(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 
     private static String hosts(List<NodeSpec> nodes) {

@@ -4,6 +4,7 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.query.QueryNode;
 import io.tidewater.source.SourceNode;
 import io.tidewater.store.StoreNode;
 
@@ -17,7 +18,7 @@ final class Roles {
             case SOURCE -> SourceNode.start(context, store);
             case CAPTURE -> throw new UserError("This build has no capture.");
             case APPLY -> throw new UserError("This build has no apply.");
-            case QUERY -> throw new UserError("This build has no query.");
+            case QUERY -> QueryNode.start(context, store);
         };
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.server;
 
+import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.SqlState;
@@ -170,7 +171,16 @@ final class Conversation {
             out.rowDescription(
                     statement.describe(), new boolean[statement.fields().size()]);
         } else {
-            portals.describe(names.portal(in.readString()));
+            describePortal(in.readString());
+        }
+    }
+
+    private void describePortal(String name) {
+        List<Field> cursor = session.cursorFields(name);
+        if (cursor.isEmpty()) {
+            portals.describe(names.portal(name));
+        } else {
+            out.rowDescription(cursor, new boolean[cursor.size()]);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.server;
 
+import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.session.TransactionMode;
 import java.util.List;
@@ -40,6 +41,11 @@ public interface Session extends AutoCloseable {
     /** Whether clients that look for a writable server should pass this one by. */
     default boolean isStandby() {
         return neverWrites();
+    }
+
+    /** The columns of a cursor that the session declared in SQL, or none. Clients describe one as they do a portal. */
+    default List<Field> cursorFields(String name) {
+        return List.of();
     }
 
     /** The answer to SHOW for a value that the session computes, or null to consult the settings. */

@@ -1,0 +1,79 @@
+package io.tidewater.query;
+
+import com.google.common.base.Suppliers;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
+import io.tidewater.base.Tls;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.pgwire.server.PgServer;
+import io.tidewater.pgwire.server.ServerOptions;
+import io.tidewater.query.engine.EngineLimits;
+import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.query.server.QueryBackend;
+import io.tidewater.query.server.Users;
+import io.tidewater.query.snapshot.MirrorFollower;
+import io.tidewater.table.access.AccessStore;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Follows the mirror in the store, and answers SQL about it over the PostgreSQL protocol. */
+public final class QueryNode implements Node {
+    private static final Duration STATUS_AGE = Duration.ofMillis(250);
+
+    private final MirrorFollower mirror;
+    private final QueryEngine engine;
+    private final QueryBackend backend;
+    private final PgServer server;
+    private final ScheduledExecutorService userWatch = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("users").daemon().factory());
+
+    public static Node start(NodeContext context, ObjectStore store) {
+        return new QueryNode(context, store);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.
+    private QueryNode(NodeContext context, ObjectStore store) {
+        mirror = MirrorFollower.start(context, store);
+        engine = new QueryEngine(EngineLimits.of(context));
+        var users = new Users(
+                context.config().secret(Secret.OWNER_PASSWORD), new AccessStore(store, context.environment()));
+        backend = new QueryBackend(
+                context,
+                mirror,
+                engine,
+                users,
+                Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE));
+        server = PgServer.start(
+                ServerOptions.on(context.self().host(), context.self().port())
+                        .withTls(Tls.serverContext(context.config()))
+                        .withMaxConnections(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)))
+                        .withThreads(QueryBackend.sessionThreads()),
+                backend);
+        userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public NodeReport report() {
+        NodeReport report = mirror.report();
+        Map<String, Number> gauges = new HashMap<>(report.gauges());
+        gauges.putAll(engine.gauges());
+        gauges.putAll(backend.gauges());
+        return new NodeReport(report.serving(), report.leader(), report.problems(), gauges);
+    }
+
+    @Override
+    public void close() {
+        userWatch.shutdownNow();
+        server.close();
+        engine.close();
+        mirror.close();
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidewater.query.duckdb;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Lets native code call Java methods, and hold Java objects by number. */
+final class Callbacks {
+    private static final Map<Long, Object> HELD = new ConcurrentHashMap<>();
+    private static final AtomicLong NEXT_HANDLE = new AtomicLong(1);
+
+    /** The destructor to pass along with a handle from {@link #hold}. */
+    static final long RELEASE = stub(MethodHandles.lookup(), "release", 1);
+
+    private Callbacks() {}
+
+    /** The address of a static method that takes words. The method must not throw, or the JVM exits. */
+    static long stub(MethodHandles.Lookup owner, String method, int arity) {
+        try {
+            MethodType type = MethodType.methodType(void.class, Collections.nCopies(arity, long.class));
+            MemoryLayout[] words = Collections.nCopies(arity, JAVA_LONG).toArray(MemoryLayout[]::new);
+            return Linker.nativeLinker()
+                    .upcallStub(
+                            owner.findStatic(owner.lookupClass(), method, type),
+                            FunctionDescriptor.ofVoid(words),
+                            Arena.global())
+                    .address();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("No callback " + method, e);
+        }
+    }
+
+    static long hold(Object value) {
+        long handle = NEXT_HANDLE.getAndIncrement();
+        HELD.put(handle, value);
+        return handle;
+    }
+
+    static <T> T held(long handle, Class<T> type) {
+        return type.cast(Objects.requireNonNull(HELD.get(handle)));
+    }
+
+    static void release(long handle) {
+        HELD.remove(handle);
+    }
+
+    static void setError(Api setter, long info, String message) {
+        try (Arena arena = Arena.ofConfined()) {
+            setter.call(info, arena.allocateFrom(message).address());
+        }
+    }
+}

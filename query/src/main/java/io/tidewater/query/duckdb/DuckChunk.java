@@ -1,0 +1,31 @@
+package io.tidewater.query.duckdb;
+
+import java.util.List;
+
+/** Up to {@link #CAPACITY} rows in DuckDB's memory. */
+public final class DuckChunk {
+    public static final int CAPACITY = 2048;
+
+    private final DuckVector[] columns;
+    private final int rows;
+
+    DuckChunk(long handle, List<DuckType> types) {
+        rows = (int) Api.DATA_CHUNK_GET_SIZE.call(handle);
+        columns = new DuckVector[types.size()];
+        for (int i = 0; i < columns.length; i++) {
+            columns[i] = new DuckVector(Api.DATA_CHUNK_GET_VECTOR.call(handle, i), types.get(i));
+        }
+    }
+
+    public int rows() {
+        return rows;
+    }
+
+    public int columnCount() {
+        return columns.length;
+    }
+
+    public DuckVector column(int index) {
+        return columns[index];
+    }
+}

@@ -1,0 +1,26 @@
+package io.tidewater.query.duckdb;
+
+/** An error that DuckDB reported. Its message starts with the kind of error, as in {@code Conversion Error: ...}. */
+public final class DuckException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final String message;
+
+    DuckException(String message) {
+        this.message = message;
+    }
+
+    @Override
+    public String getMessage() {
+        return message;
+    }
+
+    /** Whether the query ran out of memory, or of room to spill to. */
+    public boolean isOutOfMemory() {
+        return message.startsWith("Out of Memory Error");
+    }
+
+    public boolean isInterrupt() {
+        return message.regionMatches(true, 0, "Interrupt", 0, "Interrupt".length());
+    }
+}

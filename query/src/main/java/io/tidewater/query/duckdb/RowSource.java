@@ -1,0 +1,30 @@
+package io.tidewater.query.duckdb;
+
+import java.util.List;
+
+/** The rows behind one {@code tidewater_scan(n)} of a query. */
+public interface RowSource {
+    List<String> names();
+
+    List<DuckType> types();
+
+    /** DuckDB orders joins by this. */
+    long estimatedRows();
+
+    /** Starts a pass over the rows, for the given columns. One query can make several. */
+    Pass open(int[] columns);
+
+    /** One pass, shared by the threads that read it. */
+    interface Pass {
+        /** How many threads it can keep busy. */
+        int parallelism();
+
+        Reader newReader();
+    }
+
+    /** Reads a share of a pass, on one thread at a time. */
+    interface Reader {
+        /** Writes the next rows and returns how many; zero at the end. */
+        int fill(DuckChunk chunk);
+    }
+}

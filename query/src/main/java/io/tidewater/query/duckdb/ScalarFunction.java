@@ -1,0 +1,44 @@
+package io.tidewater.query.duckdb;
+
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * A function that DuckDB calls a chunk at a time. The body sees null arguments too, and must set every row. If it
+ * throws, the query fails with the exception's message.
+ */
+public record ScalarFunction(
+        String name, List<DuckType> parameters, DuckType result, BiConsumer<DuckChunk, DuckVector> body) {
+    private static final long CALL = Callbacks.stub(MethodHandles.lookup(), "call", 3);
+
+    void register(long connection) {
+        long function = Api.CREATE_SCALAR_FUNCTION.call();
+        try (Arena arena = Arena.ofConfined()) {
+            Api.SCALAR_FUNCTION_SET_NAME.call(function, arena.allocateFrom(name).address());
+            for (DuckType parameter : parameters) {
+                parameter.lendTo(type -> Api.SCALAR_FUNCTION_ADD_PARAMETER.call(function, type));
+            }
+            result.lendTo(type -> Api.SCALAR_FUNCTION_SET_RETURN_TYPE.call(function, type));
+            Api.SCALAR_FUNCTION_SET_SPECIAL_HANDLING.call(function);
+            Api.SCALAR_FUNCTION_SET_EXTRA_INFO.call(function, Callbacks.hold(this), Callbacks.RELEASE);
+            Api.SCALAR_FUNCTION_SET_FUNCTION.call(function, CALL);
+            if (Api.failed(Api.REGISTER_SCALAR_FUNCTION.call(connection, function))) {
+                throw new IllegalStateException("DuckDB refused the function " + name);
+            }
+        } finally {
+            Api.DESTROY_SCALAR_FUNCTION.release(function);
+        }
+    }
+
+    static void call(long info, long input, long output) {
+        try {
+            ScalarFunction function =
+                    Callbacks.held(Api.SCALAR_FUNCTION_GET_EXTRA_INFO.call(info), ScalarFunction.class);
+            function.body.accept(new DuckChunk(input, function.parameters), new DuckVector(output, function.result));
+        } catch (Throwable t) {
+            Callbacks.setError(Api.SCALAR_FUNCTION_SET_ERROR, info, String.valueOf(t.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * A node's share of the machine for computing answers.
+ *
+ * @param memoryBytes DuckDB's working memory, for both lanes together
+ * @param quickTime the processor time after which a query moves to the heavy lane
+ * @param resultCacheBytes zero for no cache
+ */
+public record EngineLimits(
+        int quickQueries,
+        Duration quickTime,
+        int heavyQueries,
+        int heavyThreads,
+        long memoryBytes,
+        Path spillDirectory,
+        long spillBytes,
+        long resultCacheBytes) {
+
+    public static EngineLimits of(NodeContext context) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        long heap = Runtime.getRuntime().maxMemory();
+        return new EngineLimits(
+                // More than the cores, because some of them will be waiting for the store.
+                Math.max(8, 2 * cores),
+                context.get(Settings.QUERY_QUICK_TIME),
+                Math.toIntExact(context.get(Settings.QUERY_HEAVY_QUERIES)),
+                Math.clamp(context.get(Settings.QUERY_HEAVY_THREADS).orElse(cores / 4), 1, 1024),
+                context.get(Settings.QUERY_MEMORY).orElse(Math.max(heap / 2, 512L << 20)),
+                context.self().dataDir().resolve("spill"),
+                context.get(Settings.QUERY_SPILL),
+                context.get(Settings.QUERY_RESULT_CACHE));
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.query.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.dialect.Engine;
+import io.tidewater.dialect.JavaFunction;
+import io.tidewater.query.duckdb.DuckChunk;
+import io.tidewater.query.duckdb.DuckConnection;
+import io.tidewater.query.duckdb.DuckDatabase;
+import io.tidewater.query.duckdb.DuckType;
+import io.tidewater.query.duckdb.DuckVector;
+import io.tidewater.query.duckdb.ScalarFunction;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A DuckDB instance that can reach no file, extension or setting, with a pool of connections to it. */
+final class Lane implements AutoCloseable {
+    private static final Map<String, String> OFFLINE = Map.of(
+            "autoinstall_known_extensions", "false",
+            "autoload_known_extensions", "false",
+            "allow_community_extensions", "false",
+            "allow_persistent_secrets", "false");
+
+    private final DuckDatabase database;
+    private final Deque<PlanCache> idle = new ArrayDeque<>();
+    private boolean closed;
+
+    Lane(Map<String, String> options) {
+        Map<String, String> all = new HashMap<>(OFFLINE);
+        all.putAll(options);
+        database = new DuckDatabase(all);
+        for (JavaFunction function : Engine.functions()) {
+            database.register(new ScalarFunction(
+                    function.name(),
+                    function.parameters().stream().map(Lane::duckType).toList(),
+                    duckType(function.result()),
+                    (arguments, result) -> apply(function, arguments, result)));
+        }
+        try (DuckConnection connection = database.connect()) {
+            Engine.setUp().forEach(connection::run);
+            connection.run("SET enable_external_access = false; SET lock_configuration = true");
+        }
+    }
+
+    /** The connection used last, whose plans are the likeliest to be wanted again. */
+    synchronized PlanCache borrow() {
+        if (closed) {
+            throw QueryEngine.shuttingDown();
+        }
+        return idle.isEmpty() ? new PlanCache(database.connect()) : idle.pop();
+    }
+
+    synchronized void giveBack(PlanCache connection) {
+        if (closed) {
+            connection.close();
+        } else {
+            idle.push(connection);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            idle.forEach(PlanCache::close);
+            database.close();
+        }
+    }
+
+    private static DuckType duckType(JavaFunction.Carrier carrier) {
+        return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
+    }
+
+    private static void apply(JavaFunction function, DuckChunk arguments, DuckVector result) {
+        Object[] values = new Object[arguments.columnCount()];
+        for (int row = 0; row < arguments.rows(); row++) {
+            switch (read(arguments, row, values) ? function.body().apply(values) : null) {
+                case null -> result.setNull(row);
+                case Boolean flag -> result.setLong(row, flag ? 1 : 0);
+                case Long number -> result.setLong(row, number);
+                case Double number -> result.setDouble(row, number);
+                case String text -> result.setBytes(row, text.getBytes(UTF_8));
+                case Object other ->
+                    throw new IllegalStateException(function.name() + " returned a " + other.getClass());
+            }
+        }
+    }
+
+    /** Returns false if an argument is null. */
+    private static boolean read(DuckChunk arguments, int row, Object[] into) {
+        for (int i = 0; i < into.length; i++) {
+            DuckVector column = arguments.column(i);
+            if (column.isNull(row)) {
+                return false;
+            }
+            into[i] = switch (column.type().kind()) {
+                case BOOLEAN -> column.getLong(row) != 0;
+                case DOUBLE -> column.getDouble(row);
+                case VARCHAR -> new String(column.getBytes(row), UTF_8);
+                default -> column.getLong(row);
+            };
+        }
+        return true;
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.query.duckdb.DuckConnection;
+import io.tidewater.query.duckdb.DuckResult;
+import io.tidewater.query.duckdb.DuckStatement;
+import io.tidewater.query.duckdb.DuckType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** One DuckDB connection, and the statements that it has prepared lately. */
+final class PlanCache implements AutoCloseable {
+    private static final int MAX_PLANS = 32;
+
+    /** @param magnitudes of the scans' estimates, in powers of four: when those change, so may the best join order */
+    private record Key(String sql, List<List<DuckType>> types, List<Integer> magnitudes) {}
+
+    private final DuckConnection connection;
+    private final SequencedMap<Key, DuckStatement> plans = new LinkedHashMap<>(16, 0.75f, true);
+
+    PlanCache(DuckConnection connection) {
+        this.connection = connection;
+    }
+
+    DuckConnection connection() {
+        return connection;
+    }
+
+    DuckResult execute(String sql, List<? extends @Nullable Object> parameters, List<ScanSource> sources) {
+        var key = new Key(
+                sql,
+                sources.stream().map(ScanSource::types).toList(),
+                sources.stream()
+                        .map(source -> Long.numberOfLeadingZeros(source.estimatedRows()) / 2)
+                        .toList());
+        DuckStatement statement = plans.computeIfAbsent(key, _ -> connection.prepare(sql, sources));
+        if (plans.size() > MAX_PLANS) {
+            plans.pollFirstEntry().getValue().close();
+        }
+        return statement.execute(parameters, sources);
+    }
+
+    @Override
+    public void close() {
+        plans.values().forEach(DuckStatement::close);
+        connection.close();
+    }
+}

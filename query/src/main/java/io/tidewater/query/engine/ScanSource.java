@@ -1,0 +1,103 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.query.duckdb.DuckChunk;
+import io.tidewater.query.duckdb.DuckType;
+import io.tidewater.query.duckdb.DuckType.Kind;
+import io.tidewater.query.duckdb.RowSource;
+import io.tidewater.query.scan.Batch;
+import io.tidewater.query.scan.Scan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds DuckDB from a scan. DuckDB wants at least one column, so a scan of none yields a constant. */
+record ScanSource(Scan scan, List<String> names, List<DuckType> types) implements RowSource {
+    /** Batches are joined up to this size, because DuckDB pays for each chunk as well as for each row. */
+    private static final int WORTHWHILE_ROWS = DuckChunk.CAPACITY / 2;
+
+    static ScanSource of(ScanPlan plan, Scan scan) {
+        if (plan.outputs().isEmpty()) {
+            return new ScanSource(scan, List.of("present"), List.of(DuckType.of(Kind.BOOLEAN)));
+        }
+        return new ScanSource(
+                scan,
+                plan.outputs().stream().map(ScanPlan.Output::name).toList(),
+                plan.outputs().stream()
+                        .map(output -> deliveredAs(output.column().type()))
+                        .toList());
+    }
+
+    private static DuckType deliveredAs(SqlType type) {
+        if (type.isFixed()) {
+            return DuckType.decimal(type.precision(), type.scale());
+        }
+        return DuckType.of(type.travelsAsText() ? Kind.VARCHAR : Kind.valueOf(type.engineName()));
+    }
+
+    @Override
+    public long estimatedRows() {
+        return scan.estimatedRows();
+    }
+
+    @Override
+    public Pass open(int[] columns) {
+        Scan.Pass pass = scan.open();
+        return new Pass() {
+            @Override
+            public int parallelism() {
+                return pass.parallelism();
+            }
+
+            @Override
+            public Reader newReader() {
+                return new BatchReader(pass.cursor(), columns);
+            }
+        };
+    }
+
+    private static final class BatchReader implements Reader {
+        private final Scan.Cursor cursor;
+        private final int[] columns;
+        private @Nullable Batch batch;
+        private int consumed;
+        private boolean ended;
+
+        BatchReader(Scan.Cursor cursor, int[] columns) {
+            this.cursor = cursor;
+            this.columns = columns;
+        }
+
+        @Override
+        public int fill(DuckChunk chunk) {
+            int filled = 0;
+            while (!ended && filled < WORTHWHILE_ROWS) {
+                if (batch == null || consumed == batch.size()) {
+                    batch = cursor.next();
+                    consumed = 0;
+                }
+                if (batch == null) {
+                    ended = true;
+                    break;
+                }
+                int count = Math.min(batch.size() - consumed, DuckChunk.CAPACITY - filled);
+                copy(batch, count, chunk, filled);
+                consumed += count;
+                filled += count;
+            }
+            return filled;
+        }
+
+        private void copy(Batch from, int count, DuckChunk chunk, int at) {
+            if (from.columns().isEmpty()) {
+                for (int i = 0; i < count; i++) {
+                    chunk.column(0).setLong(at + i, 1);
+                }
+                return;
+            }
+            for (int i = 0; i < columns.length; i++) {
+                Vectors.write(from.columns().get(columns[i]), consumed, count, chunk.column(i), at);
+            }
+        }
+    }
+}

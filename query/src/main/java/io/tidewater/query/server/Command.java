@@ -1,0 +1,224 @@
+package io.tidewater.query.server;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A statement, parsed only as far as the query inside it, which is left to the translator. */
+sealed interface Command {
+    record Select(String query) implements Command {}
+
+    record Copy(String query, CopyOptions options) implements Command {}
+
+    record Explain(String query, boolean analyze, boolean verbose) implements Command {}
+
+    record Declare(String cursor, boolean withHold, String query) implements Command {}
+
+    /** {@code FETCH}, or {@code MOVE} if it only passes over the rows. */
+    record Fetch(String cursor, long rows, boolean move) implements Command {}
+
+    /** Closes one cursor, or with null all of them. */
+    record Close(@Nullable String cursor) implements Command {}
+
+    static Command parse(String sql) {
+        return new Parser(TokenCursor.of(sql)).command();
+    }
+
+    final class Parser {
+        private static final Set<String> WRITES = Set.of(
+                "insert",
+                "update",
+                "delete",
+                "merge",
+                "truncate",
+                "create",
+                "alter",
+                "drop",
+                "grant",
+                "revoke",
+                "comment",
+                "refresh",
+                "reindex",
+                "cluster",
+                "vacuum",
+                "analyze",
+                "import",
+                "reassign",
+                "security");
+        private static final Set<String> UNSUPPORTED =
+                Set.of("call", "do", "listen", "unlisten", "notify", "lock", "load", "checkpoint");
+
+        private final TokenCursor tokens;
+
+        private Parser(TokenCursor tokens) {
+            this.tokens = tokens;
+        }
+
+        private Command command() {
+            if (tokens.acceptKeyword("copy")) {
+                return copy();
+            } else if (tokens.acceptKeyword("explain")) {
+                return explain();
+            } else if (tokens.acceptKeyword("declare")) {
+                return declare();
+            } else if (tokens.peekKeyword("fetch") || tokens.peekKeyword("move")) {
+                return fetch(tokens.next().isKeyword("move"));
+            } else if (tokens.acceptKeyword("close")) {
+                var close = new Close(tokens.acceptKeyword("all") ? null : tokens.expectIdentifier());
+                tokens.expectEnd();
+                return close;
+            }
+            return new Select(query(tokens.sql().length()));
+        }
+
+        /** The text from here to {@code end}, behind spaces so that errors point at the right place. */
+        private String query(int end) {
+            Token first = tokens.peek();
+            if (first.kind() == Token.Kind.WORD && WRITES.contains(first.text())) {
+                throw readOnly(first.text().toUpperCase(Locale.ROOT));
+            }
+            if (first.kind() == Token.Kind.WORD && UNSUPPORTED.contains(first.text())) {
+                throw tokens.unsupported(first.text().toUpperCase(Locale.ROOT));
+            }
+            return " ".repeat(first.start()) + tokens.sql().substring(first.start(), end);
+        }
+
+        private Copy copy() {
+            String query = tokens.acceptSymbol("(") ? parenthesizedQuery() : tableQuery();
+            if (tokens.acceptKeyword("from")) {
+                throw readOnly("COPY FROM");
+            }
+            tokens.expectKeyword("to");
+            if (!tokens.acceptKeyword("stdout")) {
+                throw new PgException(
+                                SqlState.INSUFFICIENT_PRIVILEGE,
+                                "COPY cannot write files or run programs on the server")
+                        .withHint("Use COPY ... TO STDOUT, or psql's \\copy.");
+            }
+            CopyOptions options = CopyOptions.parse(tokens);
+            tokens.expectEnd();
+            return new Copy(query, options);
+        }
+
+        private String parenthesizedQuery() {
+            int start = tokens.mark();
+            for (int depth = 1; depth > 0; ) {
+                if (tokens.atEnd()) {
+                    throw tokens.syntaxError();
+                }
+                Token token = tokens.next();
+                depth += token.isSymbol("(") ? 1 : token.isSymbol(")") ? -1 : 0;
+            }
+            int after = tokens.mark();
+            int end = tokens.peek(-1).start();
+            tokens.reset(start);
+            String query = query(end);
+            tokens.reset(after);
+            return query;
+        }
+
+        private String tableQuery() {
+            String table = Quoting.identifier(tokens.expectName());
+            if (tokens.acceptSymbol(".")) {
+                table += "." + Quoting.identifier(tokens.expectIdentifier());
+            }
+            String columns = tokens.peekSymbol("(")
+                    ? tokens.parenthesized(tokens::expectName).stream()
+                            .map(Quoting::identifier)
+                            .collect(joining(", "))
+                    : "*";
+            return "SELECT " + columns + " FROM " + table;
+        }
+
+        private Explain explain() {
+            boolean analyze = tokens.acceptKeyword("analyze") || tokens.acceptKeyword("analyse");
+            boolean verbose = tokens.acceptKeyword("verbose");
+            boolean hasOptions = tokens.peekSymbol("(")
+                    && tokens.peek(1).kind() == Token.Kind.WORD
+                    && !List.of("select", "with", "values", "table")
+                            .contains(tokens.peek(1).text());
+            if (hasOptions) {
+                List<String> enabled = tokens.parenthesized(this::explainOption);
+                analyze = enabled.contains("analyze") || enabled.contains("analyse");
+                verbose = enabled.contains("verbose");
+            }
+            return new Explain(query(tokens.sql().length()), analyze, verbose);
+        }
+
+        /** The option's name if it is on, and otherwise nothing. */
+        private String explainOption() {
+            String name = tokens.expectIdentifier();
+            String value = tokens.peekSymbol(",") || tokens.peekSymbol(")")
+                    ? "on"
+                    : tokens.next().text();
+            if (name.equals("format") && !value.equalsIgnoreCase("text")) {
+                throw PgException.unsupported("EXPLAIN in format " + value);
+            }
+            return List.of("off", "false", "0").contains(value) ? "" : name;
+        }
+
+        private Declare declare() {
+            String name = tokens.expectIdentifier();
+            while (!tokens.acceptKeyword("cursor")) {
+                if (tokens.peekKeyword("binary")) {
+                    throw tokens.unsupported("a BINARY cursor");
+                }
+                if (!tokens.acceptKeywords("no", "scroll")
+                        && !tokens.acceptKeyword("scroll")
+                        && !tokens.acceptKeyword("insensitive")
+                        && !tokens.acceptKeyword("asensitive")) {
+                    throw tokens.syntaxError();
+                }
+            }
+            boolean withHold = tokens.acceptKeywords("with", "hold");
+            tokens.acceptKeywords("without", "hold");
+            tokens.expectKeyword("for");
+            return new Declare(name, withHold, query(tokens.sql().length()));
+        }
+
+        private Fetch fetch(boolean move) {
+            long rows = 1;
+            if (tokens.peek(1).kind() != Token.Kind.END) {
+                if (List.of("prior", "first", "last", "absolute", "relative", "backward").stream()
+                        .anyMatch(tokens::peekKeyword)) {
+                    throw onlyForward();
+                }
+                if (!tokens.acceptKeyword("next")) {
+                    tokens.acceptKeyword("forward");
+                }
+                if (tokens.acceptKeyword("all")) {
+                    rows = Long.MAX_VALUE;
+                } else if (!tokens.peek().isIdentifier()) {
+                    rows = tokens.expectInt();
+                }
+                if (!tokens.acceptKeyword("from")) {
+                    tokens.acceptKeyword("in");
+                }
+            }
+            if (rows <= 0) {
+                throw onlyForward();
+            }
+            var fetch = new Fetch(tokens.expectIdentifier(), rows, move);
+            tokens.expectEnd();
+            return fetch;
+        }
+
+        private static PgException onlyForward() {
+            return new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
+        }
+
+        private static PgException readOnly(String command) {
+            return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
+                    .withHint("Send changes to the source database.");
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.tidewater.query.server;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidewater.dialect.Binding;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.RowWriter;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.query.scan.Scan;
+import io.tidewater.query.scan.ScanCounts;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.TopN;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to EXPLAIN: for each table, what was pushed down to its scan and what that let it skip. */
+final class Explanation {
+    static final List<Field> FIELDS = List.of(Field.of("QUERY PLAN", PgType.TEXT));
+
+    record Measured(long rows, Duration time) {}
+
+    private final BoundQuery query;
+    private final List<String> lines = new ArrayList<>();
+
+    private Explanation(BoundQuery query) {
+        this.query = query;
+    }
+
+    /** @param measured null unless the query was run */
+    static Result.Rows of(BoundQuery query, String database, boolean verbose, @Nullable Measured measured) {
+        var explanation = new Explanation(query);
+        Snapshot snapshot = query.scope().snapshotIfRead();
+        explanation.add(
+                snapshot == null ? "Node state" : "Read of " + database + " at position " + snapshot.position());
+        query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
+        if (verbose) {
+            explanation.add("Engine SQL: " + query.plan().translation().sql());
+        }
+        if (measured != null) {
+            explanation.add("Result rows: " + measured.rows());
+            explanation.add(String.format(
+                    Locale.ROOT, "Execution Time: %.3f ms", measured.time().toNanos() / 1e6));
+        }
+        Iterator<String> lines = explanation.lines.iterator();
+        return new Result.Rows() {
+            @Override
+            public boolean next(RowWriter row) {
+                boolean more = lines.hasNext();
+                if (more) {
+                    row.writeText(lines.next());
+                }
+                return more;
+            }
+
+            @Override
+            public Result.Done done(long rowsSent) {
+                return Result.Done.of("EXPLAIN");
+            }
+        };
+    }
+
+    private void describe(ScanPlan plan, boolean ran) {
+        Scan scan = query.scans().get(plan.index());
+        Relation.Table table = plan.table();
+        add("  ->  Scan on %s.%s  (estimated rows=%d)".formatted(table.schema(), table.name(), scan.estimatedRows()));
+        if (query.plan().requestIndex(plan.index()) < 0) {
+            return;
+        }
+        Binding.ScanBounds bounds = query.binding().scans().get(plan.index());
+        detail("Columns", plan.outputs().stream().map(output -> output.column().name()));
+        detail("Filters pushed down", columns(bounds.filter()).distinct().map(id -> name(table, id)));
+        detail("Joins pushed down", plan.semiJoins().stream().map(join -> {
+            Relation.Table other =
+                    query.plan().translation().scans().get(join.otherScan()).table();
+            return name(table, join.columnId()) + " = " + other.name() + "." + name(other, join.otherColumnId());
+        }));
+        TopN top = bounds.topN();
+        if (top != null) {
+            detail(
+                    "Limit pushed down",
+                    Stream.of(top.limit() + " by " + name(table, top.columnId()) + (top.descending() ? " DESC" : "")));
+        }
+        ScanCounts counts = scan.counts();
+        detail(
+                "Files",
+                Stream.of("total=%d pending=%d skipped=%d"
+                        .formatted(counts.files(), counts.pendingFiles(), counts.filesSkipped())));
+        String found = ran ? " replaced=%d returned=%d".formatted(counts.rowsMasked(), counts.rowsYielded()) : "";
+        detail("Rows", Stream.of("total=%d skipped=%d".formatted(counts.rows(), counts.rowsSkipped()) + found));
+    }
+
+    private void detail(String label, Stream<String> items) {
+        String text = items.collect(joining(", "));
+        if (!text.isEmpty()) {
+            add("        " + label + ": " + text);
+        }
+    }
+
+    private void add(String line) {
+        lines.add(line);
+    }
+
+    private static Stream<Integer> columns(Filter filter) {
+        return switch (filter) {
+            case Filter.OnColumn condition -> Stream.of(condition.columnId());
+            case Filter.And(List<Filter> terms) -> terms.stream().flatMap(Explanation::columns);
+            case Filter.Or(List<Filter> terms) -> terms.stream().flatMap(Explanation::columns);
+        };
+    }
+
+    private static String name(Relation.Table table, int columnId) {
+        return table.columns().stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.NodeContext;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.server.Backend;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.pgwire.server.Session;
+import io.tidewater.pgwire.session.SettingDefinition;
+import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.query.snapshot.Database;
+import io.tidewater.query.snapshot.Mirror;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+
+/** Serves the databases {@code live} and {@code applied}. */
+public final class QueryBackend implements Backend {
+    /** DuckDB plans recursively, on the session's thread. The stack is only reserved until it is used. */
+    private static final long SESSION_STACK_BYTES = 16 << 20;
+
+    private final Shared shared;
+
+    public QueryBackend(
+            NodeContext context, Mirror mirror, QueryEngine engine, Users users, Supplier<ClusterStatus> status) {
+        shared = new Shared(
+                context,
+                mirror,
+                engine,
+                users,
+                status,
+                new Translations(),
+                new Activity(),
+                new QueryTimes(context.environment()));
+    }
+
+    /** Not virtual: one inside DuckDB would pin its carrier, and with all carriers pinned the store could not be read. */
+    public static ThreadFactory sessionThreads() {
+        return Thread.ofPlatform()
+                .name("session-", 0)
+                .daemon()
+                .stackSize(SESSION_STACK_BYTES)
+                .factory();
+    }
+
+    @Override
+    public Optional<ScramVerifier> verifier(String user) {
+        return shared.users().verifier(user);
+    }
+
+    @Override
+    public Session open(Client client) {
+        Database database = switch (client.database()) {
+            case "live" -> Database.LIVE;
+            case "applied" -> Database.APPLIED;
+            default ->
+                throw new PgException(
+                                SqlState.INVALID_CATALOG_NAME, "database \"" + client.database() + "\" does not exist")
+                        .withHint("Connect to live or applied.");
+        };
+        return new QuerySession(shared, client, database);
+    }
+
+    @Override
+    public List<SettingDefinition> settings() {
+        return Reads.SETTINGS;
+    }
+
+    public Map<String, Number> gauges() {
+        Map<String, Number> gauges = new HashMap<>(shared.times().gauges());
+        gauges.put("connections", shared.activity().connections());
+        return gauges;
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidewater.query.server;
+
+import io.tidewater.dialect.Binding;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.system.Mirrored;
+import io.tidewater.query.system.Namespace;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.filter.SemiJoin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A translation, with its scans tied to mirrored or system tables. All sessions share it. */
+final class QueryPlan {
+    /** Tables about nodes rather than about data, which are needed most when no read is possible. */
+    private static final Set<String> NODE_STATE = Set.of("status", "nodes", "pg_stat_activity");
+
+    private final Namespace namespace;
+    private final Translation translation;
+    private final List<Field> fields;
+    /** The indexes of the scans of mirrored tables. */
+    private final List<Integer> mirroredScans = new ArrayList<>();
+
+    private final List<Mirrored> mirrored = new ArrayList<>();
+
+    QueryPlan(Namespace namespace, Translation translation) {
+        this.namespace = namespace;
+        this.translation = translation;
+        fields = translation.columns().stream().map(QueryPlan::field).toList();
+        for (ScanPlan scan : translation.scans()) {
+            Mirrored table = namespace.mirrored(scan.table());
+            if (table != null) {
+                mirroredScans.add(scan.index());
+                mirrored.add(table);
+            }
+        }
+    }
+
+    Namespace namespace() {
+        return namespace;
+    }
+
+    Translation translation() {
+        return translation;
+    }
+
+    List<Field> fields() {
+        return fields;
+    }
+
+    List<PgType> parameterTypes() {
+        return translation.parameterTypes().stream().map(QueryPlan::wireType).toList();
+    }
+
+    /** Where a scan stands among {@link #requests}, or -1 if it reads a system table. */
+    int requestIndex(int scan) {
+        return mirroredScans.indexOf(scan);
+    }
+
+    boolean readsOnlyNodeState() {
+        return mirrored.isEmpty()
+                && !translation.scans().isEmpty()
+                && translation.scans().stream()
+                        .allMatch(scan -> NODE_STATE.contains(scan.table().name()));
+    }
+
+    /** Whether the position and the binding decide the answer. A feed also loses its oldest rows with time. */
+    boolean isRepeatable() {
+        return !translation.isVolatile()
+                && mirrored.size() == translation.scans().size()
+                && mirrored.stream().noneMatch(Mirrored::feed);
+    }
+
+    /** The error for a table that the grants do not cover. */
+    Optional<PgException> denial(Grants grants) {
+        return mirrored.stream()
+                .filter(table -> !grants.covers(table.schema().id()))
+                .findFirst()
+                .map(table -> new PgException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for table " + table.schema().name()));
+    }
+
+    List<ScanRequest> requests(Binding binding) {
+        List<ScanRequest> requests = new ArrayList<>();
+        for (int i = 0; i < mirrored.size(); i++) {
+            ScanPlan scan = translation.scans().get(mirroredScans.get(i));
+            Binding.ScanBounds bounds = binding.scans().get(scan.index());
+            requests.add(new ScanRequest(
+                    mirrored.get(i).schema().id(),
+                    mirrored.get(i).feed(),
+                    scan.outputs().stream().map(output -> output.column().id()).toList(),
+                    bounds.filter(),
+                    bounds.topN(),
+                    scan.semiJoins().stream()
+                            .map(join ->
+                                    new SemiJoin(join.columnId(), requestIndex(join.otherScan()), join.otherColumnId()))
+                            .filter(join -> join.otherScan() >= 0)
+                            .toList()));
+        }
+        return requests;
+    }
+
+    private static Field field(ResultColumn column) {
+        return new Field(column.name(), new DataType(wireType(column.type()), column.modifier()));
+    }
+
+    /** A type that the protocol does not know travels as text, and is called so. */
+    private static PgType wireType(SqlType type) {
+        return PgType.byOid(type.oid()).filter(known -> known != PgType.UNKNOWN).orElse(PgType.TEXT);
+    }
+}

@@ -1,0 +1,167 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.Environment;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.query.engine.Answer;
+import io.tidewater.query.engine.AnswerRows;
+import io.tidewater.query.engine.RunningQuery;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.TableSchema;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one session's queries through their steps: find the position, translate, check grants, bind and compute. */
+final class QueryRunner implements AutoCloseable {
+    private final Shared shared;
+    private final Environment environment;
+    private final Client client;
+    private final Reads reads;
+    private final Supplier<Grants> grants;
+    private final Activity.Entry activity;
+    private Instant transactionStart = Instant.EPOCH;
+
+    QueryRunner(Shared shared, Client client, Reads reads) {
+        this.shared = shared;
+        this.client = client;
+        this.reads = reads;
+        environment = shared.context().environment();
+        grants = shared.users().grantsOf(client.user());
+        activity = shared.activity().register(client, environment.now());
+    }
+
+    void beginTransaction() {
+        transactionStart = environment.now();
+        activity.transactionBegan(transactionStart);
+    }
+
+    void endTransaction() {
+        activity.transactionBegan(null);
+        activity.finished();
+    }
+
+    /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
+    PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
+        QueryPlan plan;
+        try {
+            plan = plan(reads.likely().map(Snapshot::tables).orElse(List.of()), query, declaredTypes);
+        } catch (PgException e) {
+            if (e.state() == SqlState.SYNTAX_ERROR) {
+                throw e;
+            }
+            plan = plan(reads.probe().tables(), query, declaredTypes);
+        }
+        return new PreparedQuery(statement, query, declaredTypes, plan);
+    }
+
+    QueryRows run(PreparedQuery query, Values parameters) {
+        QueryRows rows = execute(query, parameters, this::compute, QueryRows::close);
+        query.ranWith(rows.fields());
+        return rows;
+    }
+
+    Result explain(PreparedQuery query, Values parameters, Command.Explain options) {
+        try {
+            return execute(query, parameters, run -> explain(run, options), Result.Rows::close);
+        } finally {
+            activity.finished();
+        }
+    }
+
+    @Override
+    public void close() {
+        activity.close();
+    }
+
+    private <T> T execute(PreparedQuery query, Values parameters, Function<BoundQuery, T> action, Consumer<T> discard) {
+        long startNanos = environment.nanoTime();
+        Instant start = environment.now();
+        var running = new RunningQuery(() -> {
+            client.checkCancelled();
+            reads.checkAge(startNanos);
+        });
+        activity.started(query.statement(), start, running);
+        Function<@Nullable Snapshot, T> work = snapshot -> {
+            List<TableSchema> tables = Optional.ofNullable(snapshot)
+                    .or(reads::likely)
+                    .map(Snapshot::tables)
+                    .orElse(List.of());
+            QueryPlan plan = plan(tables, query.query(), query.declaredTypes());
+            var scope = new StatementScope(shared, client, authorize(plan), plan.namespace(), snapshot, reads);
+            return action.apply(
+                    new BoundQuery(plan, scope, scope.execution(parameters, transactionStart, start), running));
+        };
+        try {
+            T result = query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard);
+            shared.times().answered(startNanos);
+            return result;
+        } catch (RuntimeException e) {
+            shared.times().failed();
+            activity.finished();
+            throw e;
+        }
+    }
+
+    private QueryPlan plan(List<TableSchema> tables, String query, List<PgType> declaredTypes) {
+        return shared.translations()
+                .plan(
+                        tables,
+                        query,
+                        declaredTypes,
+                        client.settings().zone(),
+                        client.settings().get("search_path"));
+    }
+
+    /** Asks the store before it refuses, so that a grant works as soon as it is made. */
+    private Grants authorize(QueryPlan plan) {
+        if (plan.denial(grants.get()).isPresent()) {
+            shared.users().refresh();
+        }
+        Grants current = grants.get();
+        Optional<PgException> denial = plan.denial(current);
+        if (denial.isPresent()) {
+            throw denial.get();
+        }
+        return current;
+    }
+
+    private QueryRows compute(BoundQuery query) {
+        Answer answer = shared.engine().run(query.job(true), query.running());
+        try {
+            Snapshot snapshot = query.scope().snapshotIfRead();
+            Runnable announce = snapshot == null ? () -> {} : () -> reads.report(snapshot.position());
+            return new QueryRows(
+                    query.plan().fields(), new AnswerRows(answer, query.plan().fields()), announce, activity::finished);
+        } catch (RuntimeException e) {
+            answer.close();
+            throw e;
+        }
+    }
+
+    private Result.Rows explain(BoundQuery query, Command.Explain options) {
+        if (!options.analyze()) {
+            shared.engine().planScans(query.job(false), query.running());
+            return Explanation.of(query, client.database(), options.verbose(), null);
+        }
+        long start = environment.nanoTime();
+        long rows = 0;
+        try (Answer answer = shared.engine().run(query.job(false), query.running())) {
+            for (var batch = answer.next(); batch != null; batch = answer.next()) {
+                rows += batch.size();
+            }
+        }
+        var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
+        return Explanation.of(query, client.database(), options.verbose(), measured);
+    }
+}

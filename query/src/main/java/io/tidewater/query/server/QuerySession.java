@@ -1,0 +1,142 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.Settings;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.pgwire.server.Session;
+import io.tidewater.pgwire.server.Statement;
+import io.tidewater.pgwire.session.TransactionMode;
+import io.tidewater.query.snapshot.Database;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One connection: turns each kind of {@link Command} into a statement. */
+final class QuerySession implements Session {
+    private final Client client;
+    private final Reads reads;
+    private final QueryRunner runner;
+    private final Cursors cursors = new Cursors();
+
+    QuerySession(Shared shared, Client client, Database database) {
+        this.client = client;
+        reads = new Reads(
+                shared.mirror(),
+                database,
+                client,
+                shared.context().environment(),
+                shared.context().get(Settings.TABLES_RETENTION));
+        runner = new QueryRunner(shared, client, reads);
+    }
+
+    @Override
+    public Statement prepare(String sql, List<PgType> declaredTypes) {
+        return switch (Command.parse(sql)) {
+            case Command.Select(String query) -> {
+                PreparedQuery prepared = runner.prepare(sql, query, declaredTypes);
+                yield statement(prepared.parameterTypes(), prepared::fields, values -> runner.run(prepared, values));
+            }
+            case Command.Copy copy -> {
+                PreparedQuery prepared = runner.prepare(sql, copy.query(), declaredTypes);
+                yield statement(prepared.parameterTypes(), List::of, values -> {
+                    QueryRows rows = runner.run(prepared, values);
+                    return new Result.CopyOut(rows.fields(), copy.options(), rows);
+                });
+            }
+            case Command.Explain explain -> {
+                PreparedQuery prepared = runner.prepare(sql, explain.query(), declaredTypes);
+                yield statement(
+                        prepared.parameterTypes(),
+                        () -> Explanation.FIELDS,
+                        values -> runner.explain(prepared, values, explain));
+            }
+            case Command.Declare declare -> {
+                PreparedQuery prepared = runner.prepare(sql, declare.query(), declaredTypes);
+                yield statement(prepared.parameterTypes(), List::of, values -> declare(declare, prepared, values));
+            }
+            case Command.Fetch fetch ->
+                statement(
+                        declaredTypes,
+                        () -> fetch.move() ? List.of() : cursors.fields(fetch.cursor()),
+                        _ -> cursors.fetch(fetch));
+            case Command.Close close -> statement(declaredTypes, List::of, _ -> cursors.close(close.cursor()));
+        };
+    }
+
+    private Result declare(Command.Declare declare, PreparedQuery query, Values values) {
+        if (!declare.withHold() && !client.inTransactionBlock()) {
+            throw new PgException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
+        }
+        return cursors.declare(declare, () -> runner.run(query, values));
+    }
+
+    @Override
+    public void begin(TransactionMode mode) {
+        reads.beginTransaction(mode.isolation().keepsSnapshot());
+        runner.beginTransaction();
+    }
+
+    @Override
+    public void commit() {
+        endTransaction(true);
+    }
+
+    @Override
+    public void rollback() {
+        endTransaction(false);
+    }
+
+    private void endTransaction(boolean committed) {
+        cursors.endTransaction(committed);
+        reads.endTransaction();
+        runner.endTransaction();
+    }
+
+    @Override
+    public boolean neverWrites() {
+        return true;
+    }
+
+    @Override
+    public List<Field> cursorFields(String name) {
+        return cursors.fields(name);
+    }
+
+    @Override
+    public @Nullable String show(String name) {
+        return name.equalsIgnoreCase(Reads.POSITION) ? reads.lastPosition() : null;
+    }
+
+    @Override
+    public void close() {
+        cursors.close(null);
+        runner.close();
+    }
+
+    private static Statement statement(
+            List<PgType> parameterTypes, Supplier<List<Field>> fields, Function<Values, Result> action) {
+        return new Statement() {
+            @Override
+            public List<PgType> parameterTypes() {
+                return parameterTypes;
+            }
+
+            @Override
+            public List<Field> fields() {
+                return fields.get();
+            }
+
+            @Override
+            public Result execute(Values parameters) {
+                return action.apply(parameters);
+            }
+        };
+    }
+}

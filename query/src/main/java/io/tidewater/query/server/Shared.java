@@ -1,0 +1,18 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.NodeContext;
+import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.query.snapshot.Mirror;
+import java.util.function.Supplier;
+
+/** What all the sessions of a node share. */
+record Shared(
+        NodeContext context,
+        Mirror mirror,
+        QueryEngine engine,
+        Users users,
+        Supplier<ClusterStatus> status,
+        Translations translations,
+        Activity activity,
+        QueryTimes times) {}

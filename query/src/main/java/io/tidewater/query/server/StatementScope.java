@@ -1,0 +1,163 @@
+package io.tidewater.query.server;
+
+import io.tidewater.dialect.Execution;
+import io.tidewater.dialect.Relation;
+import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.query.system.CatalogRows;
+import io.tidewater.query.system.Namespace;
+import io.tidewater.query.system.SearchPath;
+import io.tidewater.query.system.StatusRows;
+import io.tidewater.query.system.SystemRows;
+import io.tidewater.table.access.Grants;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement sees besides mirrored rows: the system tables, and the functions that its session computes. */
+final class StatementScope {
+    private static final long OWNER_OID = 10;
+
+    private final Shared shared;
+    private final Client client;
+    private final Grants grants;
+    private final Namespace namespace;
+    private final Reads reads;
+    private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
+    private @Nullable Snapshot snapshot;
+
+    /** @param snapshot null for a statement that is not expected to need a read */
+    StatementScope(
+            Shared shared,
+            Client client,
+            Grants grants,
+            Namespace namespace,
+            @Nullable Snapshot snapshot,
+            Reads reads) {
+        this.shared = shared;
+        this.client = client;
+        this.grants = grants;
+        this.namespace = namespace;
+        this.snapshot = snapshot;
+        this.reads = reads;
+    }
+
+    Snapshot snapshot() {
+        if (snapshot == null) {
+            snapshot = reads.read(Function.identity(), _ -> {});
+        }
+        return snapshot;
+    }
+
+    @Nullable
+    Snapshot snapshotIfRead() {
+        return snapshot;
+    }
+
+    SystemRows rowsOf(Relation.Table table) {
+        return tables.computeIfAbsent(table, this::fill);
+    }
+
+    private SystemRows fill(Relation.Table table) {
+        var rows = new SystemRows(table);
+        switch (table.name()) {
+            case "status" -> StatusRows.status(shared.status().get(), rows);
+            case "nodes" -> StatusRows.nodes(shared.status().get(), rows);
+            case "tables" -> StatusRows.tables(snapshot(), grants, rows);
+            case "pg_stat_activity" -> shared.activity().list(client, rows);
+            case "pg_settings" ->
+                client.settings()
+                        .all()
+                        .forEach((name, value) -> rows.add().with("name", name).with("setting", value));
+            case "pg_roles" -> {
+                List<String> names = shared.users().names();
+                for (int i = 0; i < names.size(); i++) {
+                    rows.add().with("oid", OWNER_OID + i).with("rolname", names.get(i));
+                }
+            }
+            default -> new CatalogRows(namespace, grants, searchPath()).fill(table.name(), rows);
+        }
+        return rows;
+    }
+
+    Execution execution(Values parameters, Instant transactionStart, Instant statementStart) {
+        return new Execution() {
+            @Override
+            public @Nullable String parameter(int index) {
+                return parameters.text(index);
+            }
+
+            @Override
+            public long transactionTime() {
+                return ChronoUnit.MICROS.between(Instant.EPOCH, transactionStart);
+            }
+
+            @Override
+            public long statementTime() {
+                return ChronoUnit.MICROS.between(Instant.EPOCH, statementStart);
+            }
+
+            @Override
+            public @Nullable String call(String function, List<String> arguments) {
+                Object result = compute(function, arguments);
+                return result == null ? null : result.toString();
+            }
+        };
+    }
+
+    private @Nullable Object compute(String function, List<String> arguments) {
+        SessionSettings settings = client.settings();
+        return switch (function) {
+            case "tidewater_position" -> snapshot().position();
+            case "tidewater_commit_time" -> snapshot().commitTime().orElse(null);
+            case "version" -> "PostgreSQL " + settings.get("server_version");
+            case "current_database", "current_catalog" -> client.database();
+            case "current_user", "current_role", "session_user", "user" -> client.user();
+            case "current_schema" ->
+                existing(searchPath().schemas()).stream().findFirst().orElse(null);
+            case "current_schemas" ->
+                SystemRows.arrayText(existing(
+                        isTrue(arguments.getFirst())
+                                ? searchPath().withImplicit()
+                                : searchPath().schemas()));
+            case "current_setting" -> setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)));
+            case "set_config" -> {
+                settings.set(arguments.getFirst(), arguments.get(1), isTrue(arguments.get(2)));
+                yield settings.get(arguments.getFirst());
+            }
+            case "pg_backend_pid" -> client.processId();
+            case "pg_cancel_backend" ->
+                shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);
+            case "pg_terminate_backend" ->
+                shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::terminate);
+            default -> throw new IllegalArgumentException("Nothing computes the function " + function);
+        };
+    }
+
+    private @Nullable String setting(String name, boolean missingOk) {
+        if (name.equalsIgnoreCase(Reads.POSITION)) {
+            return Long.toString(snapshot().position());
+        }
+        return missingOk
+                ? client.settings().find(name).orElse(null)
+                : client.settings().get(name);
+    }
+
+    private SearchPath searchPath() {
+        return SearchPath.parse(client.settings().get("search_path"));
+    }
+
+    private List<String> existing(List<String> schemas) {
+        return schemas.stream().filter(namespace::hasSchema).toList();
+    }
+
+    private static boolean isTrue(String text) {
+        return text.startsWith("t");
+    }
+}

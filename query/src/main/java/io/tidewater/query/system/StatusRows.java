@@ -1,0 +1,60 @@
+package io.tidewater.query.system;
+
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.TableSchema;
+
+/** Fills the tables of the schema {@code tidewater}. */
+public final class StatusRows {
+    private StatusRows() {}
+
+    public static void status(ClusterStatus status, SystemRows out) {
+        out.add()
+                .with("healthy", status.healthy())
+                .with("problems", status.problems())
+                .with("source_position", status.sourcePosition())
+                .with("captured_position", status.capturedPosition())
+                .with("live_position", status.livePosition())
+                .with("applied_position", status.appliedPosition())
+                .with("lag_seconds", status.lagSeconds())
+                .with("source_backlog_bytes", status.sourceBacklogBytes())
+                .with("pending_rows", status.pendingRows())
+                .with("store_objects", status.storeObjects())
+                .with("store_bytes", status.storeBytes())
+                .with("apply_paused", status.applyPaused());
+    }
+
+    public static void nodes(ClusterStatus status, SystemRows out) {
+        for (ClusterStatus.NodeStatus node : status.nodes()) {
+            out.add()
+                    .with("name", node.name())
+                    .with("role", node.role())
+                    .with("up", node.up())
+                    .with("serving", node.serving())
+                    .with("leader", node.leader())
+                    .with("host", node.host())
+                    .with("port", node.port())
+                    .with("pid", node.pid())
+                    .with("problems", node.problems());
+        }
+    }
+
+    public static void tables(Snapshot snapshot, Grants grants, SystemRows out) {
+        for (TableSchema table : snapshot.tables()) {
+            if (!grants.covers(table.id())) {
+                continue;
+            }
+            Snapshot.TableSummary summary = snapshot.summary(table.id());
+            out.add()
+                    .with("schema", table.namespace())
+                    .with("name", table.name())
+                    .with("id", table.id())
+                    .with("target_files", summary.targetFiles())
+                    .with("target_rows", summary.targetRows())
+                    .with("target_bytes", summary.targetBytes())
+                    .with("pending_rows", summary.pendingRows())
+                    .with("oldest_position", summary.feedAfter() + 1);
+        }
+    }
+}

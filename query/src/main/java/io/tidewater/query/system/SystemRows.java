@@ -1,0 +1,134 @@
+package io.tidewater.query.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.query.scan.Batch;
+import io.tidewater.query.scan.Scan;
+import io.tidewater.query.scan.ScanCounts;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one system table, built a row at a time and then scanned. */
+public final class SystemRows {
+    private final Relation.Table table;
+    private final Map<String, Integer> columns = new HashMap<>();
+    private final @Nullable Object[] defaults;
+    private final List<@Nullable Object[]> rows = new ArrayList<>();
+
+    public SystemRows(Relation.Table table) {
+        this.table = table;
+        table.columns().forEach(column -> columns.put(column.name(), columns.size()));
+        defaults = new Object[columns.size()];
+        SystemSchema.INSTANCE.defaults(table).forEach((column, text) -> defaults[index(column)] = text);
+    }
+
+    /** Starts a row, which has each column's default. */
+    @CanIgnoreReturnValue
+    public SystemRows add() {
+        rows.add(defaults.clone());
+        return this;
+    }
+
+    /** Sets a column of the newest row to a boolean, a number, an instant, a list, or anything else as its text. */
+    @CanIgnoreReturnValue
+    public SystemRows with(String column, @Nullable Object value) {
+        rows.getLast()[index(column)] = value;
+        return this;
+    }
+
+    /** Every row: the query checks its conditions itself. */
+    public Scan scan(ScanPlan plan) {
+        var batch = new Batch(
+                rows.size(),
+                plan.outputs().stream()
+                        .map(output -> vector(index(output.column().name())))
+                        .toList());
+        return new Scan() {
+            @Override
+            public Pass open() {
+                var taken = new AtomicBoolean(rows.isEmpty());
+                return new Pass() {
+                    @Override
+                    public int parallelism() {
+                        return 1;
+                    }
+
+                    @Override
+                    public Cursor cursor() {
+                        return () -> taken.getAndSet(true) ? null : batch;
+                    }
+                };
+            }
+
+            @Override
+            public long estimatedRows() {
+                return rows.size();
+            }
+
+            @Override
+            public ScanCounts counts() {
+                return new ScanCounts(0, 0, 0, rows.size(), 0, 0, rows.size());
+            }
+        };
+    }
+
+    /** PostgreSQL's text for an array. */
+    public static String arrayText(List<?> elements) {
+        return elements.stream()
+                .map(element -> '"' + element.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+                .collect(joining(",", "{", "}"));
+    }
+
+    private int index(String column) {
+        return Objects.requireNonNull(columns.get(column), () -> table.name() + " has no column " + column);
+    }
+
+    private ColumnVector vector(int column) {
+        SqlType type = table.columns().get(column).type();
+        var strings = new BytesVector.Builder(rows.size());
+        var longs = new LongVector.Builder(rows.size());
+        var builder = type.travelsAsText() ? strings : longs;
+        for (@Nullable Object[] row : rows) {
+            Object value = row[column];
+            if (value == null) {
+                builder.addNull();
+            } else if (type.travelsAsText()) {
+                strings.add(text(value, type).getBytes(UTF_8));
+            } else {
+                longs.add(number(value, type));
+            }
+        }
+        return builder.build();
+    }
+
+    private static String text(Object value, SqlType type) {
+        if (value instanceof List<?> list) {
+            return type.isVector() ? list.stream().map(Object::toString).collect(joining(" ")) : arrayText(list);
+        }
+        return value.toString();
+    }
+
+    private static long number(Object value, SqlType type) {
+        return switch (type.kind()) {
+            case BOOL -> Boolean.parseBoolean(value.toString()) ? 1 : 0;
+            case FLOAT4, FLOAT8 -> Double.doubleToRawLongBits(Double.parseDouble(value.toString()));
+            case TIMESTAMPTZ -> ChronoUnit.MICROS.between(Instant.EPOCH, (Instant) value);
+            default -> value instanceof Number number ? number.longValue() : Long.parseLong(value.toString());
+        };
+    }
+}

@@ -1,0 +1,142 @@
+package io.tidewater.query.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.io.Resources;
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.Translator;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The system tables, views and functions, as the SQL files beside this class define them. */
+final class SystemSchema {
+    static final String PG_CATALOG = "pg_catalog";
+    static final List<String> SCHEMAS = List.of(PG_CATALOG, "information_schema", "tidewater");
+    static final SystemSchema INSTANCE = new SystemSchema();
+
+    private final Map<QualifiedName, Relation> relations = new LinkedHashMap<>();
+    private final Map<QualifiedName, Map<String, String>> defaults = new HashMap<>();
+    private final Map<Relation.View, List<Relation.Attribute>> viewColumns = new ConcurrentHashMap<>();
+    private final ListMultimap<String, CatalogFunction> functions = ArrayListMultimap.create();
+
+    private SystemSchema() {
+        for (String schema : SCHEMAS) {
+            try {
+                String script = Resources.toString(Resources.getResource(SystemSchema.class, schema + ".sql"), UTF_8);
+                Lexer.split(script).forEach(statement -> define(TokenCursor.of(statement.sql())));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    @Nullable
+    Relation relation(QualifiedName name) {
+        return relations.get(name);
+    }
+
+    Collection<Relation> relations() {
+        return relations.values();
+    }
+
+    /** A view's columns are known only by translating it, which is put off until someone asks. */
+    List<Relation.Attribute> columns(Relation relation) {
+        return switch (relation) {
+            case Relation.Table table -> table.columns();
+            case Relation.View view -> viewColumns.computeIfAbsent(view, SystemSchema::describe);
+        };
+    }
+
+    private static List<Relation.Attribute> describe(Relation.View view) {
+        Catalog catalog = new Namespace(List.of()).catalog(new SearchPath(List.of()));
+        List<Relation.Attribute> columns = new ArrayList<>();
+        for (ResultColumn column : Translator.translate(view.sql(), List.of(), ZoneOffset.UTC, catalog)
+                .columns()) {
+            columns.add(new Relation.Attribute(columns.size() + 1, column.name(), column.type()));
+        }
+        return columns;
+    }
+
+    /** By column, the text of the value that a row has unless it is given another. */
+    Map<String, String> defaults(Relation.Table table) {
+        return defaults.getOrDefault(QualifiedName.of(table), Map.of());
+    }
+
+    List<CatalogFunction> functions(String name) {
+        return functions.containsKey(name) ? functions.get(name) : List.of();
+    }
+
+    private void define(TokenCursor tokens) {
+        tokens.expectKeyword("create");
+        if (tokens.acceptKeyword("function")) {
+            defineFunction(tokens);
+            return;
+        }
+        boolean view = tokens.next().isKeyword("view");
+        String schema = tokens.expectIdentifier();
+        tokens.expectSymbol(".");
+        var name = new QualifiedName(schema, tokens.expectIdentifier());
+        if (view) {
+            tokens.expectKeyword("as");
+            relations.put(name, new Relation.View(schema, name.name(), rest(tokens)));
+        } else {
+            defineTable(name, tokens);
+        }
+    }
+
+    private void defineTable(QualifiedName name, TokenCursor tokens) {
+        List<Relation.Attribute> columns = new ArrayList<>();
+        Map<String, String> values = new HashMap<>();
+        tokens.expectSymbol("(");
+        do {
+            String column = tokens.expectIdentifier();
+            columns.add(new Relation.Attribute(columns.size() + 1, column, type(tokens)));
+            if (tokens.acceptKeyword("default")) {
+                values.put(column, tokens.next().text());
+            }
+        } while (tokens.acceptSymbol(","));
+        tokens.expectSymbol(")");
+        relations.put(name, new Relation.Table(name.schema(), name.name(), List.copyOf(columns), List.of()));
+        defaults.put(name, values);
+    }
+
+    private void defineFunction(TokenCursor tokens) {
+        String name = tokens.expectIdentifier();
+        tokens.expectSymbol("(");
+        List<SqlType> parameters = tokens.peekSymbol(")") ? List.of() : tokens.commaSeparated(() -> type(tokens));
+        tokens.expectSymbol(")");
+        tokens.expectKeyword("returns");
+        SqlType result = type(tokens);
+        functions.put(
+                name,
+                tokens.acceptKeyword("return")
+                        ? new CatalogFunction.Inline(parameters, result, rest(tokens))
+                        : new CatalogFunction.Hosted(parameters, result));
+    }
+
+    private static SqlType type(TokenCursor tokens) {
+        SqlType type = SqlType.parse(tokens.expectIdentifier());
+        return tokens.acceptSymbol("[") && tokens.acceptSymbol("]") ? type.array() : type;
+    }
+
+    private static String rest(TokenCursor tokens) {
+        return tokens.sql().substring(tokens.peek().start());
+    }
+}

@@ -1,0 +1,200 @@
+package io.tidewater.query.server;
+
+import static io.tidewater.query.server.TestServer.failure;
+import static io.tidewater.query.server.TestServer.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.query.scan.ReadException;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Which position each statement reads, and what the client is told of it. */
+class ReadsTest {
+    private static final String COUNT = "SELECT count(*), tidewater_position() FROM numbers";
+
+    @TempDir
+    Path dir;
+
+    private TestServer server;
+    private Connection live;
+
+    @BeforeEach
+    void start() throws SQLException {
+        server = new TestServer(dir, Map.of());
+        server.commitNumbers(10);
+        live = server.connect();
+    }
+
+    @AfterEach
+    void stop() throws SQLException {
+        live.close();
+        server.close();
+    }
+
+    @Test
+    void eachStatementOfAReadCommittedBlockIsANewRead() throws SQLException {
+        live.setAutoCommit(false);
+        assertThat(rows(live, COUNT)).containsExactly("10|1");
+        assertThat(reportedPosition()).isEqualTo("1");
+
+        server.commitNumbers(20);
+
+        assertThat(rows(live, COUNT)).containsExactly("20|2");
+        assertThat(reportedPosition()).isEqualTo("2");
+        assertThat(rows(live, "SHOW tidewater.position")).containsExactly("2");
+        assertThat(rows(live, "SELECT tidewater_commit_time() AT TIME ZONE 'UTC'"))
+                .containsExactly("1970-01-01 00:00:02");
+    }
+
+    @Test
+    void aRepeatableReadBlockIsFixedByItsFirstQueryAndSurvivesARollbackToASavepoint() throws SQLException {
+        rows(live, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        server.commitNumbers(20);
+        rows(live, "SELECT 1");
+        server.commitNumbers(30);
+
+        rows(live, "SAVEPOINT s");
+        assertThat(failure(live, "SELECT n / 0 FROM numbers")).isEqualTo("22012");
+        rows(live, "ROLLBACK TO s");
+
+        assertThat(rows(live, COUNT)).containsExactly("20|2");
+        rows(live, "COMMIT");
+        assertThat(rows(live, COUNT)).containsExactly("30|3");
+    }
+
+    @Test
+    void aBlockThatOutlastsRetentionFailsEvenIfItsAnswerIsCached() throws Exception {
+        try (var brief = new TestServer(dir.resolve("brief"), Map.of("tables.retention", "1s"));
+                Connection connection = brief.connect()) {
+            brief.commitNumbers(1);
+            rows(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            String state;
+            while ((state = failure(connection, COUNT)) == null) {
+                Thread.sleep(50);
+            }
+            assertThat(state).isEqualTo("72000");
+        }
+    }
+
+    @Test
+    void anAnswerAtAPositionThatIsNotConfirmedIsComputedAgain() throws SQLException {
+        server.mirror.confirmation = () -> {
+            server.mirror.confirmation = () -> true;
+            server.commitNumbers(20);
+            return false;
+        };
+
+        assertThat(rows(live, COUNT)).containsExactly("20|2");
+    }
+
+    @Test
+    void neitherRowsNorErrorsLeaveBeforeThePositionIsConfirmed() {
+        server.mirror.confirmation = () -> {
+            throw new ReadException(ReadException.Reason.UNAVAILABLE, "the store cannot be reached");
+        };
+
+        assertThat(failure(live, COUNT)).isEqualTo("57P03");
+        assertThat(failure(live, "SELECT n / 0 FROM numbers")).isEqualTo("57P03");
+        assertThat(failure(live, "SELECT * FROM missing")).isEqualTo("57P03");
+    }
+
+    @Test
+    void aCutOffNodeStillTellsItsStateAndReadsOnlyIfAsked() throws SQLException {
+        server.mirror.cutOff = true;
+
+        assertThat(failure(live, COUNT)).isEqualTo("57P03");
+        assertThat(rows(live, "SELECT name, role, up FROM tidewater.nodes")).containsExactly("query-1|query|t");
+        rows(live, "SET tidewater.read_when_cut_off = on");
+        assertThat(rows(live, COUNT)).containsExactly("10|1");
+    }
+
+    @Test
+    void minPositionWaitsForATableThatDoesNotExistYet() throws SQLException {
+        rows(live, "SET tidewater.min_position = 2");
+        server.mirror.beforeRead = () -> {
+            server.mirror.beforeRead = () -> {};
+            server.mirror.commit(TestServer.numbers(2, "later"), RowBlock.of(LongVector.of(7)));
+        };
+
+        assertThat(rows(live, "SELECT * FROM later")).containsExactly("7");
+    }
+
+    @Test
+    void theWaitForMinPositionEndsAtTheStatementTimeout() throws SQLException {
+        rows(live, "SET tidewater.min_position = 99; SET statement_timeout = 50");
+
+        assertThat(failure(live, COUNT)).isEqualTo("57014");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended"})
+    void aColumnAddedBetweenParseAndExecuteIsInTheResult(String protocol) throws SQLException {
+        var label = new Column(2, "label", ColumnType.of(ColumnType.Kind.TEXT), true);
+        var wider = new TableSchema(
+                1, 2, "public", "numbers", List.of(TestServer.NUMBERS.columns().getFirst(), label), List.of(1));
+        try (Connection connection = server.connectWith("preferQueryMode=" + protocol)) {
+            server.mirror.beforeRead =
+                    () -> server.mirror.commit(wider, RowBlock.of(LongVector.of(1), BytesVector.of("one")));
+
+            assertThat(rows(connection, "SELECT * FROM numbers")).containsExactly("1|one");
+        }
+    }
+
+    @Test
+    void anAnswerIsReusedOnlyAtItsOwnPosition() throws SQLException {
+        String sum = "SELECT sum(n) FROM numbers";
+        assertThat(rows(live, sum)).containsExactly("55");
+        assertThat(rows(live, sum)).containsExactly("55");
+        assertThat(server.mirror.scansPlanned).hasValue(1);
+
+        server.commitNumbers(4);
+
+        assertThat(rows(live, sum)).containsExactly("10");
+        String dice = "SELECT max(random()) FROM numbers";
+        assertThat(rows(live, dice)).isNotEqualTo(rows(live, dice));
+    }
+
+    @Test
+    void aCursorKeepsThePositionOfItsDeclaration() throws SQLException {
+        rows(live, "BEGIN; DECLARE c CURSOR FOR SELECT n FROM numbers ORDER BY n");
+        server.commitNumbers(3);
+        rows(live, COUNT);
+
+        assertThat(rows(live, "FETCH 2 FROM c")).containsExactly("1", "2");
+        assertThat(reportedPosition()).isEqualTo("1");
+        rows(live, "MOVE FORWARD 6 IN c");
+        assertThat(rows(live, "FETCH ALL c")).containsExactly("9", "10");
+        assertThat(rows(live, "FETCH c")).isEmpty();
+        rows(live, "DECLARE kept CURSOR WITH HOLD FOR SELECT max(n) FROM numbers; COMMIT");
+        assertThat(failure(live, "FETCH c")).isEqualTo("34000");
+        assertThat(failure(live, "FETCH PRIOR FROM kept")).isEqualTo("55000");
+        assertThat(rows(live, "FETCH NEXT FROM kept")).containsExactly("3");
+    }
+
+    @Test
+    void thereAreOnlyTwoDatabases() {
+        assertThatThrownBy(() -> server.connect("postgres", "tidewater", "owner"))
+                .hasMessageContaining("live or applied");
+    }
+
+    private String reportedPosition() throws SQLException {
+        return live.unwrap(PGConnection.class).getParameterStatus("tidewater.position");
+    }
+}

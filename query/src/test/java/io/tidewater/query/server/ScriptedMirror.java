@@ -1,0 +1,168 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.NodeReport;
+import io.tidewater.query.scan.Batch;
+import io.tidewater.query.scan.Cancellation;
+import io.tidewater.query.scan.ReadException;
+import io.tidewater.query.scan.Scan;
+import io.tidewater.query.scan.ScanCounts;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.snapshot.Database;
+import io.tidewater.query.snapshot.Mirror;
+import io.tidewater.query.snapshot.Read;
+import io.tidewater.query.snapshot.ReadOptions;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.RowBlock;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** A mirror whose tables, position and head checks a test sets. Its scans ignore filters. */
+final class ScriptedMirror implements Mirror {
+    final AtomicInteger scansPlanned = new AtomicInteger();
+    volatile Runnable beforeRead = () -> {};
+    volatile BooleanSupplier confirmation = () -> true;
+    volatile boolean cutOff;
+
+    private volatile State state = new State(0, List.of(), Map.of());
+
+    /** Commits a table's new schema and rows at the next position. */
+    synchronized void commit(TableSchema table, RowBlock rows) {
+        Map<Integer, Contents> contents = new HashMap<>(state.contents);
+        contents.put(table.id(), new Contents(table, rows));
+        List<TableSchema> tables =
+                contents.values().stream().map(Contents::schema).toList();
+        state = new State(state.position + 1, tables.equals(state.tables) ? state.tables : tables, contents);
+    }
+
+    long position() {
+        return state.position;
+    }
+
+    @Override
+    public Read begin(Database database, ReadOptions options) {
+        beforeRead.run();
+        if (cutOff && !options.whenCutOff()) {
+            throw new ReadException(ReadException.Reason.UNAVAILABLE, "the store cannot be reached");
+        }
+        while (state.position < options.minPosition()) {
+            options.cancellation().check();
+            LockSupport.parkNanos(1_000_000);
+        }
+        State chosen = state;
+        return new Read() {
+            @Override
+            public Snapshot snapshot() {
+                return chosen;
+            }
+
+            @Override
+            public boolean confirm() {
+                return confirmation.getAsBoolean();
+            }
+        };
+    }
+
+    @Override
+    public Optional<Snapshot> latest(Database database) {
+        return Optional.of(state);
+    }
+
+    @Override
+    public NodeReport report() {
+        return new NodeReport(true, false, List.of(), Map.of());
+    }
+
+    private record Contents(TableSchema schema, RowBlock rows) {}
+
+    private final class State implements Snapshot {
+        private final long position;
+        private final List<TableSchema> tables;
+        private final Map<Integer, Contents> contents;
+
+        State(long position, List<TableSchema> tables, Map<Integer, Contents> contents) {
+            this.position = position;
+            this.tables = tables;
+            this.contents = contents;
+        }
+
+        @Override
+        public long position() {
+            return position;
+        }
+
+        @Override
+        public Optional<Instant> commitTime() {
+            return Optional.of(Instant.ofEpochSecond(position));
+        }
+
+        @Override
+        public List<TableSchema> tables() {
+            return tables;
+        }
+
+        @Override
+        public TableSummary summary(int tableId) {
+            return new TableSummary(1, contents.get(tableId).rows().size(), 0, 0, 0);
+        }
+
+        @Override
+        public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
+            scansPlanned.incrementAndGet();
+            return requests.stream()
+                    .<Scan>map(request -> new WholeTable(contents.get(request.tableId()), request))
+                    .toList();
+        }
+    }
+
+    private record WholeTable(Contents table, ScanRequest request) implements Scan {
+        /** Not a divisor of DuckDB's chunk, so that batches are both joined and split. */
+        private static final int BATCH = 700;
+
+        @Override
+        public Pass open() {
+            var next = new AtomicInteger();
+            return new Pass() {
+                @Override
+                public int parallelism() {
+                    return 4;
+                }
+
+                @Override
+                public Cursor cursor() {
+                    return () -> batch(next.getAndAdd(BATCH));
+                }
+            };
+        }
+
+        private Batch batch(int from) {
+            int to = Math.min(from + BATCH, table.rows().size());
+            if (from >= to) {
+                return null;
+            }
+            return new Batch(
+                    to - from,
+                    request.columnIds().stream()
+                            .map(id -> table.rows()
+                                    .column(table.schema().indexOf(id))
+                                    .slice(from, to))
+                            .toList());
+        }
+
+        @Override
+        public long estimatedRows() {
+            return table.rows().size();
+        }
+
+        @Override
+        public ScanCounts counts() {
+            return new ScanCounts(3, 1, 2, estimatedRows(), 0, 0, estimatedRows());
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.tidewater.query.server;
+
+import static io.tidewater.query.server.TestServer.failure;
+import static io.tidewater.query.server.TestServer.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.base.Environment;
+import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.User;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Several people on one node: runaway queries, limits and grants. */
+class SharingTest {
+    private static final String RUNAWAY = "SELECT max(a.n + b.n + c.n) FROM numbers a, numbers b, numbers c";
+
+    private TestServer server;
+    private Connection owner;
+
+    @BeforeEach
+    void start(@TempDir Path dir) throws SQLException {
+        server = new TestServer(
+                dir,
+                Map.of(
+                        "query.heavy_queries",
+                        "1",
+                        "query.heavy_threads",
+                        "2",
+                        "query.memory",
+                        "200MB",
+                        "query.spill",
+                        "300MB"));
+        server.commitNumbers(100_000);
+        owner = server.connect();
+    }
+
+    @AfterEach
+    void stop() throws SQLException {
+        owner.close();
+        server.close();
+    }
+
+    @Test
+    void runawayQueriesQueueInTheHeavyLaneWhereTheyCanBeListedAndCancelled() throws Exception {
+        List<CompletableFuture<String>> runaways = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            runaways.add(runAway(server.connect()));
+        }
+        awaitLanes("heavy", "queued", "queued");
+
+        assertThat(rows(owner, "SELECT count(*) FROM numbers WHERE n <= 7")).containsExactly("7");
+
+        for (String pid : rows(owner, "SELECT pid FROM tidewater.queries WHERE pid <> pg_backend_pid()")) {
+            assertThat(rows(owner, "SELECT pg_cancel_backend(" + Integer.parseInt(pid) + ")"))
+                    .containsExactly("t");
+        }
+        assertThat(runaways).map(CompletableFuture::join).containsOnly("57014");
+    }
+
+    @Test
+    void aTimeoutStopsAQueryAndLeavesTheSessionUsable() throws SQLException {
+        rows(owner, "SET statement_timeout = 300");
+        assertThat(failure(owner, RUNAWAY)).isEqualTo("57014");
+
+        rows(owner, "RESET statement_timeout");
+        assertThat(rows(owner, "SELECT count(*) FROM numbers")).containsExactly("100000");
+    }
+
+    @Test
+    void aQueryLargerThanMemorySpillsAndOneLargerThanTheSpillLimitFails() throws SQLException {
+        String pairs =
+                "SELECT count(*) FROM (SELECT DISTINCT a.n, b.n AS m FROM numbers a, numbers b WHERE b.n <= %d) pairs";
+
+        assertThat(rows(owner, pairs.formatted(80))).containsExactly("8000000");
+        assertThat(failure(owner, pairs.formatted(100_000))).isEqualTo("53200");
+        assertThat(rows(owner, pairs.formatted(2))).containsExactly("200000");
+    }
+
+    @Test
+    void aUserSeesOnlyGrantedTablesAndOnlyWhileGranted() throws SQLException {
+        server.mirror.commit(TestServer.numbers(2, "secrets"), RowBlock.of(LongVector.of(42)));
+        User ana = addUser("ana", new Grants(false, Set.of(1)));
+        assertThat(rows(owner, "SELECT * FROM secrets")).containsExactly("42");
+
+        assertThatThrownBy(() -> server.connect("live", "ana", "owner")).hasMessageContaining("password");
+        try (Connection connection = server.connect("live", "ana", "ana's password")) {
+            assertThat(rows(connection, "SELECT count(*) FROM numbers")).containsExactly("100000");
+            for (String sql : List.of(
+                    "SELECT * FROM secrets",
+                    "SELECT * FROM \"secrets$changes\"",
+                    "SELECT (SELECT max(n) FROM secrets)",
+                    "EXPLAIN SELECT * FROM secrets",
+                    "COPY secrets TO STDOUT")) {
+                assertThat(failure(connection, sql)).as(sql).isEqualTo("42501");
+            }
+            assertThat(rows(connection, "SELECT name FROM tidewater.tables")).containsExactly("numbers");
+            assertThat(rows(connection, "SELECT tablename FROM pg_tables")).containsExactly("numbers");
+
+            server.access.update(list -> list.with(ana.withGrants(new Grants(false, Set.of(2)))));
+            assertThat(rows(connection, "SELECT * FROM secrets")).containsExactly("42");
+            assertThat(failure(connection, "SELECT count(*) FROM numbers")).isEqualTo("42501");
+
+            addUser("ana", Grants.ALL);
+            server.users.refresh();
+            assertThat(failure(connection, "SELECT 1"))
+                    .as("a new user of the same name")
+                    .isEqualTo("28000");
+        }
+    }
+
+    @Test
+    void aUserNeitherSeesNorStopsTheQueriesOfOthers() throws SQLException {
+        addUser("ana", Grants.ALL);
+        int ownersSession =
+                Integer.parseInt(rows(owner, "SELECT pg_backend_pid()").getFirst());
+
+        try (Connection ana = server.connect("live", "ana", "ana's password")) {
+            assertThat(rows(ana, "SELECT usename FROM pg_stat_activity")).containsExactly("ana");
+            assertThat(failure(ana, "SELECT pg_terminate_backend(" + ownersSession + ")"))
+                    .isEqualTo("42501");
+        }
+    }
+
+    private User addUser(String name, Grants grants) {
+        var user = new User(
+                UUID.randomUUID(),
+                name,
+                ScramVerifier.forPassword(name + "'s password").encoded(),
+                "",
+                grants);
+        server.access.update(list -> list.with(user));
+        return user;
+    }
+
+    private static CompletableFuture<String> runAway(Connection connection) {
+        return CompletableFuture.supplyAsync(() -> failure(connection, RUNAWAY), Environment.SYSTEM.io());
+    }
+
+    private void awaitLanes(String... lanes) throws Exception {
+        String sql = "SELECT lane FROM tidewater.queries WHERE pid <> pg_backend_pid() ORDER BY 1";
+        while (server.engine.gauges().get("heavy_queries_total").intValue() < lanes.length
+                || !rows(owner, sql).equals(List.of(lanes))) {
+            Thread.sleep(20);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidewater.query.server;
+
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.pgwire.server.PgServer;
+import io.tidewater.pgwire.server.ServerOptions;
+import io.tidewater.query.engine.EngineLimits;
+import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.table.access.AccessStore;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.MemoryStore;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.LongStream;
+
+/** A query node's sessions and engine over a {@link ScriptedMirror}. */
+final class TestServer implements AutoCloseable {
+    static final TableSchema NUMBERS = numbers(1, "numbers");
+
+    private static final String PASSWORD = "owner";
+
+    final ScriptedMirror mirror = new ScriptedMirror();
+    final AccessStore access = new AccessStore(new MemoryStore(), Environment.SYSTEM);
+    final Users users = new Users(PASSWORD, access);
+    final QueryEngine engine;
+
+    private final PgServer server;
+
+    TestServer(Path dir, Map<String, String> settings) {
+        var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
+        var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, Environment.SYSTEM);
+        engine = new QueryEngine(EngineLimits.of(context));
+        var status = ClusterStatus.of(List.of(ClusterStatus.NodeStatus.of(self, mirror.report())));
+        server = PgServer.start(
+                ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()),
+                new QueryBackend(context, mirror, engine, users, () -> status));
+    }
+
+    static TableSchema numbers(int id, String name) {
+        var column = new Column(1, "n", ColumnType.of(ColumnType.Kind.BIGINT), false);
+        return new TableSchema(id, 1, "public", name, List.of(column), List.of(1));
+    }
+
+    /** Makes the table {@code numbers} hold 1 to {@code count}. */
+    void commitNumbers(int count) {
+        mirror.commit(
+                NUMBERS,
+                RowBlock.of(LongVector.of(LongStream.rangeClosed(1, count).toArray())));
+    }
+
+    Connection connect() throws SQLException {
+        return connect("live", ClusterConfig.OWNER, PASSWORD);
+    }
+
+    Connection connectWith(String options) throws SQLException {
+        return connect("live?" + options, ClusterConfig.OWNER, PASSWORD);
+    }
+
+    Connection connect(String database, String user, String password) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + server.port() + "/" + database, user, password);
+    }
+
+    /** Each row as its columns' text, joined by {@code |}. */
+    static List<String> rows(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            List<String> rows = new ArrayList<>();
+            if (statement.execute(sql)) {
+                ResultSet result = statement.getResultSet();
+                while (result.next()) {
+                    var row = new StringJoiner("|");
+                    for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                        row.add(result.getString(column));
+                    }
+                    rows.add(row.toString());
+                }
+            }
+            return rows;
+        }
+    }
+
+    /** The SQLSTATE with which a statement fails, or null if it does not. */
+    static String failure(Connection connection, String sql) {
+        SQLException error = catchThrowableOfType(SQLException.class, () -> rows(connection, sql));
+        return error == null ? null : error.getSQLState();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        engine.close();
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidewater.table.access;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.ObjectInfo;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import io.tidewater.objects.StoreException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/**
+ * The access list as numbered objects, {@code access/1}, {@code access/2} and so on. Each holds the whole list and is
+ * created only if absent, so two changes never overwrite one another. None is ever deleted. Any thread may call.
+ */
+public final class AccessStore {
+    private static final String PREFIX = "access/";
+    private static final int FORMAT = 1;
+    private static final int PAGE = 1000;
+
+    /** @param id lets a writer whose reply was lost recognize its own revision */
+    record Revision(int format, long number, UUID id, AccessList list) {}
+
+    private final ObjectStore store;
+    private final Environment environment;
+    private volatile Revision newest = new Revision(FORMAT, 0, new UUID(0, 0), AccessList.EMPTY);
+
+    public AccessStore(ObjectStore store, Environment environment) {
+        this.store = store;
+        this.environment = environment;
+    }
+
+    /** The list as last read: empty, and so admitting no one, until {@link #refresh} has succeeded. */
+    public AccessList current() {
+        return newest.list();
+    }
+
+    /**
+     * Reads the newest list. That takes one GET if nothing has changed.
+     *
+     * @throws StoreException if the store gives no answer
+     */
+    public AccessList refresh() {
+        return head().list();
+    }
+
+    /** Stores a change to the newest list, asking again if another change came first. */
+    public void update(UnaryOperator<AccessList> change) {
+        while (true) {
+            Revision head = Retries.call(environment, this::head);
+            var next = new Revision(FORMAT, head.number() + 1, environment.newId(), change.apply(head.list()));
+            Retries.createUnique(environment, store, key(next.number()), Json.bytes(next));
+            if (Retries.call(environment, () -> read(key(next.number())))
+                    .orElseThrow()
+                    .id()
+                    .equals(next.id())) {
+                return;
+            }
+        }
+    }
+
+    private Revision head() {
+        Revision known = newest;
+        Optional<Revision> next = read(key(known.number() + 1));
+        if (next.isEmpty()) {
+            return known;
+        }
+        String last = key(next.get().number());
+        List<ObjectInfo> later;
+        do {
+            later = store.list(PREFIX, last, PAGE);
+            last = later.isEmpty() ? last : later.getLast().key();
+        } while (later.size() == PAGE);
+        return adopt(read(last).orElseThrow());
+    }
+
+    private synchronized Revision adopt(Revision found) {
+        if (found.number() > newest.number()) {
+            newest = found;
+        }
+        return newest;
+    }
+
+    private Optional<Revision> read(String key) {
+        return store.get(key).map(bytes -> {
+            Revision revision = Json.parse(bytes, Revision.class);
+            if (revision.format() != FORMAT) {
+                throw new UserError("The users in %s were stored by a newer release of Tidewater.".formatted(key));
+            }
+            return revision;
+        });
+    }
+
+    private static String key(long number) {
+        return PREFIX + "%012d".formatted(number);
+    }
+}
