@@ -132,7 +132,7 @@ final class RandomTables {
     }
 
     private Value value(ColumnType type, int spread) {
-        long number = random.nextInt(spread) - spread / 3;
+        long number = random.nextLong(spread) - spread / 3;
         boolean edge = random.nextInt(10 * spread) < 8;
         return switch (type.kind()) {
             case BOOLEAN -> new Value.OfLong(number & 1);
