@@ -18,5 +18,9 @@
       <artifactId>tidewater-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,7 @@ import io.tidewater.cli.command.StartCommand;
 import io.tidewater.cli.command.StatusCommand;
 import io.tidewater.cli.command.UpCommand;
 import io.tidewater.cli.command.UserCommand;
+import io.tidewater.cli.command.VerifyCommand;
 import io.tidewater.cli.command.VersionCommand;
 import io.tidewater.objects.StoreException;
 import java.sql.SQLException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
             EnvCommand.class,
             BenchCommand.class,
             UserCommand.class,
+            VerifyCommand.class,
             VersionCommand.class,
         })
 public final class Main {

@@ -8,6 +8,7 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
+import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.S3Location;
 import java.net.URI;
@@ -34,8 +35,11 @@ public record Addresses(ClusterConfig config) {
         variables.put("TIDEWATER_APPLIED_URL", libpq(Role.QUERY, "applied"));
         variables.put(
                 "TIDEWATER_CATALOG_URI",
-                "http://%s:%d"
-                        .formatted(firstQueryNode().host(), firstQueryNode().extraPort()));
+                "%s://%s:%d"
+                        .formatted(
+                                Tls.serverContext(config) == null ? "http" : "https",
+                                firstQueryNode().host(),
+                                firstQueryNode().extraPort()));
         variables.put("TIDEWATER_CATALOG_TOKEN", config.secret(Secret.CATALOG_TOKEN));
         variables.put("TIDEWATER_BUCKET", store.bucket());
         store.endpoints().stream()

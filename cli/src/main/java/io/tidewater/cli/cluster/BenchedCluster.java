@@ -86,7 +86,11 @@ public final class BenchedCluster implements Cluster {
 
     @Override
     public List<String> verify() {
-        return List.of("This build cannot verify.");
+        try {
+            return Verifier.verify(cluster.config()).differences();
+        } catch (SQLException e) {
+            return List.of("The source cannot be verified: " + e.getMessage());
+        }
     }
 
     /** Stops the nodes at once and deletes the cluster's own files. */

@@ -11,11 +11,8 @@ import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
-import io.tidewater.base.NodeSpec;
-import io.tidewater.base.UserError;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -36,25 +33,20 @@ final class AdminServer {
     private final ClusterConfig config;
     private final Supplier<NodeReport> report;
 
-    private AdminServer(ClusterConfig config, Supplier<NodeReport> report) {
+    private final TableSizes tables;
+
+    private AdminServer(ClusterConfig config, Supplier<NodeReport> report, TableSizes tables) {
+        this.tables = tables;
         this.config = config;
         this.report = report;
     }
 
-    static void start(NodeContext context, Supplier<NodeReport> report) {
-        NodeSpec self = context.self();
-        try {
-            HttpServer server = HttpServer.create(new InetSocketAddress(self.host(), self.adminPort()), 0);
-            server.createContext("/", new AdminServer(context.config(), report)::handle);
-            // Platform threads answer even when a role keeps every virtual thread's carrier busy.
-            server.setExecutor(Executors.newCachedThreadPool());
-            server.start();
-        } catch (IOException e) {
-            throw new UserError(
-                    "%s cannot listen on %s:%d: %s"
-                            .formatted(self.name(), self.host(), self.adminPort(), e.getMessage()),
-                    e);
-        }
+    static void start(NodeContext context, Supplier<NodeReport> report, TableSizes tables) {
+        HttpServer server = HttpPorts.bind(context.self(), context.self().adminPort(), null);
+        server.createContext("/", new AdminServer(context.config(), report, tables)::handle);
+        // Platform threads answer even when a role keeps every virtual thread's carrier busy.
+        server.setExecutor(Executors.newCachedThreadPool());
+        server.start();
     }
 
     private void handle(HttpExchange exchange) throws IOException {
@@ -64,6 +56,7 @@ final class AdminServer {
                 case "/health" -> health(report.get());
                 case "/metrics" -> Reply.ok(TEXT, metrics(report.get()).getBytes(UTF_8));
                 case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
+                case "/tables" -> Reply.ok(JSON, Json.bytes(tables.read()));
                 case "/" -> resource("status.html", "text/html; charset=utf-8");
                 case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
                 default ->

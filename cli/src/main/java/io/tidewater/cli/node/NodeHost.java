@@ -41,7 +41,7 @@ public final class NodeHost {
     public static void run(NodeContext context) throws InterruptedException {
         var host = new NodeHost(context.config());
         // Binding this port first also keeps a second copy of the node away from its data.
-        AdminServer.start(context, host::report);
+        AdminServer.start(context, host::report, new TableSizes(context, host.store));
         try {
             Files.createDirectories(context.self().dataDir());
         } catch (IOException e) {

@@ -2,7 +2,9 @@ package io.tidewater.cli.node;
 
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
+import io.tidewater.catalog.CatalogServer;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.query.QueryNode;
 import io.tidewater.source.SourceNode;
@@ -18,7 +20,13 @@ final class Roles {
             case SOURCE -> SourceNode.start(context, store);
             case CAPTURE -> throw new UserError("This build has no capture.");
             case APPLY -> throw new UserError("This build has no apply.");
-            case QUERY -> QueryNode.start(context, store);
+            case QUERY -> {
+                CatalogServer.start(
+                        HttpPorts.bind(context.self(), context.self().extraPort(), Tls.serverContext(context.config())),
+                        context,
+                        store);
+                yield QueryNode.start(context, store);
+            }
         };
     }
 }

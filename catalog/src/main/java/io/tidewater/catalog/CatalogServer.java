@@ -1,0 +1,78 @@
+package io.tidewater.catalog;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.NodeContext;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.table.access.AccessStore;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The read-only Iceberg REST catalog, and the files that it names, on one port of a query node. */
+public final class CatalogServer {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
+    /** Each holds a piece of a file in memory. */
+    private static final int MAX_REQUESTS = 32;
+
+    private interface Refuser {
+        void refuse(HttpExchange exchange, Refusal refusal) throws IOException;
+    }
+
+    private CatalogServer() {}
+
+    /** Runs on a server that is already bound, until that is stopped. */
+    public static void start(HttpServer server, NodeContext context, ObjectStore store) {
+        var versions = new Versions(context, store);
+        var rest = new RestApi(context.config(), versions, new AccessStore(store, context.environment()));
+        var files = new FileGateway(context.environment(), store, versions);
+        server.createContext("/", exchange -> serve(exchange, rest::handle, RestApi::refuse));
+        server.createContext("/" + Versions.BUCKET, exchange -> serve(exchange, files::handle, FileGateway::refuse));
+        server.setExecutor(Executors.newFixedThreadPool(
+                MAX_REQUESTS, Thread.ofPlatform().name("catalog-", 0).daemon().factory()));
+        server.start();
+    }
+
+    static boolean isHead(HttpExchange exchange) {
+        return exchange.getRequestMethod().equals("HEAD");
+    }
+
+    static void send(HttpExchange exchange, int status, String contentType, byte[] body) throws IOException {
+        exchange.getResponseHeaders().set("Content-Type", contentType);
+        exchange.sendResponseHeaders(status, isHead(exchange) ? -1 : body.length);
+        if (!isHead(exchange)) {
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private static void serve(HttpExchange exchange, HttpHandler handler, Refuser refuser) throws IOException {
+        try (exchange) {
+            try {
+                if (!isHead(exchange) && !exchange.getRequestMethod().equals("GET")) {
+                    throw new Refusal(
+                            HttpURLConnection.HTTP_FORBIDDEN,
+                            "ForbiddenException",
+                            "The mirror is read-only. Write to the source.");
+                }
+                handler.handle(exchange);
+            } catch (Refusal refusal) {
+                refuser.refuse(exchange, refusal);
+            } catch (StoreException e) {
+                refuser.refuse(
+                        exchange,
+                        new Refusal(
+                                HttpURLConnection.HTTP_UNAVAILABLE,
+                                "ServiceUnavailable",
+                                String.valueOf(e.getMessage())));
+            } catch (RuntimeException e) {
+                LOG.error("The catalog failed on {}.", exchange.getRequestURI().getRawPath(), e);
+                refuser.refuse(
+                        exchange, new Refusal(HttpURLConnection.HTTP_INTERNAL_ERROR, "InternalError", e.toString()));
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidewater.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.xml.XmlEscapers;
+import com.sun.net.httpserver.HttpExchange;
+import io.tidewater.base.Environment;
+import io.tidewater.catalog.Versions.Pinned;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.parquet.MissingFileException;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.security.MessageDigest;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Serves an Iceberg table's files through S3's GET and HEAD. So a packed file looks whole, grants reach the data itself,
+ * and readers need no keys to the bucket. Their access key is the ticket that came with the table.
+ */
+final class FileGateway {
+    private static final Pattern PATH = Pattern.compile("/" + Versions.BUCKET + "/([^/]+/[^/]+)/.+");
+    private static final Pattern ACCESS_KEY = Pattern.compile("Credential=(\\w+)/");
+    private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+    private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+    private static final int PIECE_BYTES = 8 << 20;
+
+    private record Span(int from, int to) {}
+
+    private final Environment environment;
+    private final ObjectStore store;
+    private final Versions versions;
+
+    FileGateway(Environment environment, ObjectStore store, Versions versions) {
+        this.environment = environment;
+        this.store = store;
+        this.versions = versions;
+    }
+
+    void handle(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        Pinned pinned = admitted(
+                path, Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), ""));
+        Content content = versions.table(pinned).files().get("s3:/" + path);
+        if (content == null) {
+            throw new Refusal(HttpURLConnection.HTTP_NOT_FOUND, "NoSuchKey", "The table has no such file.");
+        }
+        if (CatalogServer.isHead(exchange)) {
+            exchange.getResponseHeaders().set("Content-Length", Integer.toString(content.length()));
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
+            return;
+        }
+        String range = exchange.getRequestHeaders().getFirst("Range");
+        Span span = range == null ? new Span(0, content.length()) : span(range, content.length());
+        // The first piece is read before the status is sent, so that an expired file gives an error and not a cut
+        // stream.
+        byte[] piece = piece(pinned, content, span.from(), span.to());
+        if (range != null) {
+            exchange.getResponseHeaders()
+                    .set("Content-Range", "bytes %d-%d/%d".formatted(span.from(), span.to() - 1, content.length()));
+        }
+        exchange.sendResponseHeaders(
+                range == null ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_PARTIAL, span.to() - span.from());
+        exchange.getResponseBody().write(piece);
+        for (int at = span.from() + PIECE_BYTES; at < span.to(); at += PIECE_BYTES) {
+            exchange.getResponseBody().write(piece(pinned, content, at, span.to()));
+        }
+    }
+
+    static void refuse(HttpExchange exchange, Refusal refusal) throws IOException {
+        CatalogServer.send(
+                exchange,
+                refusal.status,
+                "application/xml",
+                "<Error><Code>%s</Code><Message>%s</Message></Error>"
+                        .formatted(
+                                refusal.type,
+                                XmlEscapers.xmlContentEscaper().escape(String.valueOf(refusal.getMessage())))
+                        .getBytes(UTF_8));
+    }
+
+    private Pinned admitted(String path, String authorization) {
+        Matcher folder = PATH.matcher(path);
+        Matcher key = ACCESS_KEY.matcher(authorization);
+        return (folder.matches() && key.find() ? Pinned.ofFolder(folder.group(1)) : Optional.<Pinned>empty())
+                .filter(pinned -> MessageDigest.isEqual(
+                        key.group(1).getBytes(UTF_8), versions.ticket(pinned).getBytes(UTF_8)))
+                .orElseThrow(() -> new Refusal(
+                        HttpURLConnection.HTTP_FORBIDDEN,
+                        "AccessDenied",
+                        "Use the S3 settings that the catalog sent with this table."));
+    }
+
+    private byte[] piece(Pinned pinned, Content content, int from, int to) {
+        try {
+            return content.read(environment, store, from, Math.min(PIECE_BYTES, to - from));
+        } catch (MissingFileException _) {
+            throw Versions.expired(pinned.version());
+        }
+    }
+
+    private static Span span(String header, int length) {
+        Matcher range = RANGE.matcher(header);
+        if (range.matches()) {
+            long from = range.group(1) != null
+                    ? Long.parseLong(range.group(1))
+                    : Math.max(0, length - Long.parseLong(range.group(3)));
+            long to = range.group(2) != null ? Math.min(length, Long.parseLong(range.group(2)) + 1) : length;
+            if (from < to) {
+                return new Span((int) from, (int) to);
+            }
+        }
+        throw new Refusal(HTTP_RANGE_NOT_SATISFIABLE, "InvalidRange", "The file has %d bytes.".formatted(length));
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidewater.catalog;
+
+import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** The mirror's types, values and statistics in Iceberg's terms. */
+final class IcebergValues {
+    /** Engines disagree on how NaN, the two zeros and UUIDs sort, so these columns get no bounds. */
+    private static final Set<Type.TypeID> UNBOUNDED = Set.of(Type.TypeID.FLOAT, Type.TypeID.DOUBLE, Type.TypeID.UUID);
+
+    private IcebergValues() {}
+
+    /** Every field is optional, since files also hold deletes, which are null outside their key. */
+    static Schema schema(List<Column> columns) {
+        return new Schema(columns.stream()
+                .map(column -> {
+                    Types.NestedField.Builder field = Types.NestedField.optional(column.name())
+                            .withId(column.id())
+                            .ofType(type(column.type()));
+                    column.initialDefault().ifPresent(value -> field.withInitialDefault(literal(column.type(), value)));
+                    return field.build();
+                })
+                .toList());
+    }
+
+    static Metrics metrics(DataFile file, List<Column> columns) {
+        Map<Integer, Long> values = new TreeMap<>();
+        Map<Integer, Long> nulls = new TreeMap<>();
+        Map<Integer, ByteBuffer> lower = new TreeMap<>();
+        Map<Integer, ByteBuffer> upper = new TreeMap<>();
+        for (Column column : columns) {
+            ColumnStats stats = file.stats(column);
+            Type type = type(column.type());
+            values.put(column.id(), (long) file.rows());
+            nulls.put(column.id(), (long) stats.nullCount());
+            if (stats.min() != null && stats.max() != null && !UNBOUNDED.contains(type.typeId())) {
+                lower.put(
+                        column.id(),
+                        Conversions.toByteBuffer(
+                                type, literal(column.type(), stats.min()).value()));
+                upper.put(
+                        column.id(),
+                        Conversions.toByteBuffer(
+                                type, literal(column.type(), stats.max()).value()));
+            }
+        }
+        return new Metrics((long) file.rows(), null, values, nulls, null, lower, upper);
+    }
+
+    private static Type type(ColumnType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Types.BooleanType.get();
+            case SMALLINT, INTEGER -> Types.IntegerType.get();
+            case BIGINT -> Types.LongType.get();
+            case REAL -> Types.FloatType.get();
+            case DOUBLE -> Types.DoubleType.get();
+            case NUMERIC -> Types.DecimalType.of(type.precision(), type.scale());
+            case TEXT, VARCHAR, JSON, OTHER -> Types.StringType.get();
+            case BYTEA -> Types.BinaryType.get();
+            case DATE -> Types.DateType.get();
+            case TIMESTAMP -> Types.TimestampType.withoutZone();
+            case TIMESTAMPTZ -> Types.TimestampType.withZone();
+            case UUID -> Types.UUIDType.get();
+        };
+    }
+
+    private static Literal<?> literal(ColumnType type, Value value) {
+        Object plain = switch (value) {
+            case Value.OfLong(long number) ->
+                switch (type.kind()) {
+                    case BOOLEAN -> number != 0;
+                    case REAL, DOUBLE -> Double.longBitsToDouble(number);
+                    case NUMERIC -> BigDecimal.valueOf(number, type.scale());
+                    default -> number;
+                };
+            case Value.OfBytes(byte[] bytes) ->
+                switch (type.kind()) {
+                    case NUMERIC -> new BigDecimal(new BigInteger(bytes), type.scale());
+                    default -> Conversions.fromByteBuffer(type(type), ByteBuffer.wrap(bytes));
+                };
+        };
+        return Expressions.lit(plain instanceof CharSequence text ? text.toString() : plain)
+                .to(type(type));
+    }
+}

@@ -1,0 +1,113 @@
+package io.tidewater.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Secret;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.VersionReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The mirror's versions and their Iceberg tables, derived when first asked for. */
+final class Versions {
+    /** The bucket in which the catalog's clients see its files. */
+    static final String BUCKET = "tidewater-catalog";
+
+    private static final long CACHE_BYTES = 256 << 20;
+    /** So soon after a version expires, its name stops working. */
+    private static final Duration RECHECK = Duration.ofSeconds(10);
+
+    /** One relation at one version. Its folder is also what a file ticket covers. */
+    record Pinned(long version, Relation relation) {
+        private static final Pattern FOLDER = Pattern.compile("v(\\d{1,18})/(table|feed)-(\\d{1,9})");
+
+        static Optional<Pinned> ofFolder(String folder) {
+            Matcher parts = FOLDER.matcher(folder);
+            return parts.matches()
+                    ? Optional.of(new Pinned(
+                            Long.parseLong(parts.group(1)),
+                            new Relation(
+                                    Integer.parseInt(parts.group(3)),
+                                    parts.group(2).equals("feed"))))
+                    : Optional.empty();
+        }
+
+        String folder() {
+            return "v%d/%s-%d".formatted(version, relation.feed() ? "feed" : "table", relation.tableId());
+        }
+    }
+
+    private final NodeContext context;
+    private final ObjectStore store;
+    private final VersionReader reader;
+    private final ReentrantLock polling = new ReentrantLock();
+    private final Cache<Long, MirrorState> states =
+            Caffeine.newBuilder().maximumSize(64).expireAfterWrite(RECHECK).build();
+    private final Cache<Pinned, IcebergTable> tables = Caffeine.newBuilder()
+            .maximumWeight(CACHE_BYTES)
+            .weigher((Pinned _, IcebergTable table) -> table.retainedBytes())
+            .expireAfterAccess(Duration.ofMinutes(5))
+            .build();
+
+    Versions(NodeContext context, ObjectStore store) {
+        this.context = context;
+        this.store = store;
+        this.reader =
+                new VersionReader(context.environment(), store, context.config().id());
+    }
+
+    /** No older than any version that was the newest when this call began. */
+    MirrorState newest() {
+        polling.lock();
+        try {
+            MirrorState state = reader.poll();
+            states.put(state.version(), state);
+            return state;
+        } finally {
+            polling.unlock();
+        }
+    }
+
+    MirrorState at(long version) {
+        return states.get(version, _ -> reader.load(version).orElseThrow(() -> expired(version)));
+    }
+
+    IcebergTable table(Pinned pinned) {
+        return tables.get(pinned, _ -> {
+            try {
+                return new TableDerivation(context.environment(), store, at(pinned.version()), pinned.relation())
+                        .derive(context.config().id(), "s3://" + BUCKET + "/" + pinned.folder());
+            } catch (MissingFileException _) {
+                throw expired(pinned.version());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** Lets its bearer read the files of one relation at one version, and nothing else. */
+    String ticket(Pinned pinned) {
+        return Hashing.hmacSha256(context.config().secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
+                .hashString("catalog " + pinned.folder(), UTF_8)
+                .toString();
+    }
+
+    static Refusal expired(long version) {
+        return new Refusal(
+                HttpURLConnection.HTTP_GONE,
+                "VersionExpired",
+                "Version %d has outlived tables.retention. Connect again for a newer one.".formatted(version));
+    }
+}

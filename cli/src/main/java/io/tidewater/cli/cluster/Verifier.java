@@ -1,0 +1,103 @@
+package io.tidewater.cli.cluster;
+
+import com.google.common.collect.Sets;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.query.snapshot.ExactReader;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.source.SourceSnapshot;
+import io.tidewater.table.RowDigest;
+import io.tidewater.table.schema.TableSchema;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+
+/** Compares every table of the source with the mirror in the store, at one position, while traffic runs. */
+public final class Verifier {
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final Duration CAPTURE_PATIENCE = Duration.ofMinutes(2);
+
+    /** A digest is absent where that side has no such table. */
+    public record TableResult(String name, Optional<RowDigest> source, Optional<RowDigest> mirror) {
+        public boolean equal() {
+            return source.equals(mirror);
+        }
+
+        public String describe() {
+            if (source.isEmpty() || mirror.isEmpty()) {
+                return "%s: DIFFERENT, it is only in the %s".formatted(name, source.isEmpty() ? "mirror" : "source");
+            }
+            return equal()
+                    ? "%s: %,d rows, equal".formatted(name, source.get().rows())
+                    : "%s: DIFFERENT, %,d rows in the source and %,d in the mirror, with other checksums"
+                            .formatted(name, source.get().rows(), mirror.get().rows());
+        }
+    }
+
+    public record Result(long position, List<TableResult> tables) {
+        public List<String> differences() {
+            return tables.stream()
+                    .filter(table -> !table.equal())
+                    .map(TableResult::describe)
+                    .toList();
+        }
+    }
+
+    private Verifier() {}
+
+    public static Result verify(ClusterConfig config) throws SQLException {
+        try (S3ObjectStore store = S3ObjectStore.open(config)) {
+            var reader = new ExactReader(Environment.SYSTEM, store, config.id(), CACHE_BYTES);
+            try (Connection connection = DriverManager.getConnection(new Addresses(config).sourceJdbcUrl());
+                    SourceSnapshot source = SourceSnapshot.take(connection)) {
+                var mirrored = new FutureTask<>(() -> mirrorDigests(reader, source.position()));
+                Thread.ofPlatform().daemon().start(mirrored);
+                return compare(source.position(), source.digests(), join(mirrored));
+            }
+        }
+    }
+
+    private static Map<String, RowDigest> mirrorDigests(ExactReader reader, long position) {
+        Snapshot snapshot = reader.at(position, CAPTURE_PATIENCE)
+                .orElseThrow(() -> new UserError(
+                        "The mirror has not reached position %d. `tidewater status` says why.".formatted(position)));
+        return snapshot.tables().stream()
+                .collect(Collectors.toMap(Verifier::name, table -> reader.digest(snapshot, table)));
+    }
+
+    private static String name(TableSchema table) {
+        return table.namespace().equals("public") ? table.name() : table.namespace() + "." + table.name();
+    }
+
+    private static Result compare(long position, Map<String, RowDigest> source, Map<String, RowDigest> mirror) {
+        return new Result(
+                position,
+                Sets.union(source.keySet(), mirror.keySet()).stream()
+                        .sorted()
+                        .map(name -> new TableResult(
+                                name, Optional.ofNullable(source.get(name)), Optional.ofNullable(mirror.get(name))))
+                        .toList());
+    }
+
+    private static <T> T join(Future<T> task) {
+        try {
+            return task.get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw new UserError(
+                    "Cannot read the mirror: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveIT {
+    @Test
+    void theArchiveRunsTheDemoOutsideTheCheckout(@TempDir Path dir) {
+        var shell = new ProcessBuilder(
+                "bash",
+                "-c",
+                "tar xzf \"$0\"/cli/target/tidewater-*.tar.gz && tidewater-*/tidewater demo --duration 5s",
+                TestCluster.ROOT.toString());
+        assertThat(TestCluster.execute(shell.directory(dir.toFile()))
+                        .succeeded()
+                        .out())
+                .contains("Status page: http://", "The mirror equals the source");
+    }
+}

@@ -1,0 +1,181 @@
+package io.tidewater.cli;
+
+import static io.tidewater.cli.TestCluster.rows;
+import static io.tidewater.cli.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
+import io.tidewater.bench.Threads;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Outside engines read shipments and invoices through the catalog, under traffic and compaction, and after DDL. */
+class IcebergIT {
+    private static final int SHIPMENTS = 300;
+
+    @TempDir
+    static Path dir;
+
+    private static TestCluster cluster;
+    private static Threads traffic;
+    private static volatile boolean stopped;
+    /** For each position, how many amendments it holds. Each also rebooks one shipment. */
+    private static final NavigableMap<Long, Long> amendments = new ConcurrentSkipListMap<>();
+
+    @BeforeAll
+    static void up() throws SQLException {
+        cluster = TestCluster.small(dir, "--set", "apply.interval=300ms");
+        try (Connection source = cluster.source()) {
+            update(source, """
+                    CREATE TABLE shipments (id integer PRIMARY KEY, state text, obsolete text);
+                    CREATE TABLE invoices (id integer PRIMARY KEY, total numeric(8,2));
+                    CREATE TABLE kinds (id uuid PRIMARY KEY, b boolean, s smallint, r real, n numeric(30,4), y bytea, d date, t timestamp, z timestamptz);
+                    INSERT INTO kinds VALUES ('00000000-0000-0000-0000-000000000001', NULL, 1, NULL, NULL, NULL, NULL, NULL, NULL);
+                    TRUNCATE kinds;
+                    INSERT INTO kinds VALUES ('ffffffff-0000-0000-0000-000000000002', true, -7, 0.5, -12345678901234567890.1234, '\\x6869',
+                      '1969-07-20', '1969-07-20 20:17:40.000001', '2027-01-04 12:00:00+02')""");
+            for (int id = 0; id < SHIPMENTS; id++) {
+                update(
+                        source,
+                        "INSERT INTO shipments VALUES (%d, 'booked', 'x'); INSERT INTO invoices VALUES (%d, 0)"
+                                .formatted(id, id));
+            }
+            try (Connection applied = cluster.mirrorAfter("applied", source)) {
+                rows(applied, "SELECT 1");
+            }
+            update(source, """
+                    ALTER TABLE shipments DROP COLUMN obsolete;
+                    ALTER TABLE shipments RENAME COLUMN state TO status;
+                    ALTER TABLE shipments ADD COLUMN priority integer DEFAULT 3;
+                    ALTER TABLE shipments ALTER COLUMN id TYPE bigint;
+                    ALTER TABLE invoices ALTER COLUMN total TYPE numeric(24,2)""");
+            record(source, 0);
+        }
+        traffic = Threads.start("writer", 1, _ -> amend());
+        cluster.awaitStatus(
+                status -> Objects.requireNonNullElse(status.appliedPosition(), 0L) > amendments.firstKey() + 20);
+    }
+
+    @AfterAll
+    static void down() {
+        try (TestCluster _ = cluster) {
+            stopped = true;
+            traffic.join();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pyiceberg", "spark"})
+    void anEngineSeesEveryTableAtOnePosition(String engine) throws IOException {
+        Path tools = TestCluster.ROOT.resolve(".tools/lake");
+        String out = cluster.client(
+                        "env",
+                        "JAVA_HOME=" + tools.resolve("lib/jvm"),
+                        "TZ=UTC",
+                        tools.resolve("bin/python").toString(),
+                        TestCluster.ROOT
+                                .resolve("cli/src/test/python/read_iceberg.py")
+                                .toString(),
+                        engine,
+                        tools.resolve("jars").toString())
+                .succeeded()
+                .out();
+        List<String> reads = out.lines().filter(line -> line.startsWith("{")).toList();
+        assertThat(reads).hasSize(2);
+        long previous = 0;
+        for (String line : reads) {
+            JsonNode read = Json.MAPPER.readTree(line);
+            long position = read.get("positions").get(0).asLong();
+            long count = amendments.get(position);
+            assertThat(read.get("positions")).extracting(JsonNode::asLong).containsOnly(position);
+            assertThat(position).isGreaterThan(previous);
+            previous = position;
+            assertThat(texts(read.get("shipments")))
+                    .containsExactlyInAnyOrderElementsOf(LongStream.range(count, count + SHIPMENTS)
+                            .mapToObj(id -> id + "|booked|3")
+                            .toList());
+            assertThat(texts(read.get("invoices")))
+                    .containsExactlyInAnyOrderElementsOf(LongStream.range(count, count + SHIPMENTS)
+                            .mapToObj(id -> id + (id < SHIPMENTS ? "|0.00" : "|1.25"))
+                            .toList());
+            assertThat(texts(read.get("newest"))).containsExactly((count + SHIPMENTS - 1) + "|booked|3");
+            assertThat(texts(read.get("kinds")))
+                    .containsExactly(
+                            "ffffffff-0000-0000-0000-000000000002|True|-7|0.5|-12345678901234567890.1234|6869|1969-07-20|1969-07-20 20:17:40.000001|2027-01-04 10:00:00");
+            assertThat(texts(read.get("feed"))).containsExactlyInAnyOrder("1|insert", "None|truncate", "-7|insert");
+        }
+    }
+
+    @Test
+    void refusesStrangersWritesAndExpiredVersions() throws Exception {
+        Map<String, String> variables = cluster.addresses().variables();
+        URI catalog = URI.create(variables.get("TIDEWATER_CATALOG_URI"));
+        String owner = "Bearer " + variables.get("TIDEWATER_CATALOG_TOKEN");
+        assertThat(status("GET", catalog.resolve("/v1/config"), owner)).isEqualTo(200);
+        assertThat(status("GET", catalog.resolve("/v1/config"), "Bearer guess")).isEqualTo(401);
+        assertThat(status("DELETE", catalog.resolve("/v1/v1/namespaces/public/tables/kinds"), owner))
+                .isEqualTo(403);
+        assertThat(status("GET", catalog.resolve("/v1/v999999/namespaces"), owner))
+                .isEqualTo(410);
+        assertThat(status(
+                        "GET",
+                        catalog.resolve("/tidewater-catalog/v1/table-1/data/0.parquet"),
+                        "AWS4-HMAC-SHA256 Credential=guess/x"))
+                .isEqualTo(403);
+    }
+
+    private static int status(String method, URI uri, String authorization) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                            HttpRequest.newBuilder(uri)
+                                    .method(method, HttpRequest.BodyPublishers.noBody())
+                                    .header("Authorization", authorization)
+                                    .build(),
+                            HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+        }
+    }
+
+    private static void amend() throws SQLException {
+        try (Connection source = cluster.source()) {
+            for (long count = 1; !stopped; count++) {
+                long gone = count - 1;
+                update(source, """
+                        DELETE FROM shipments WHERE id = %d; DELETE FROM invoices WHERE id = %d;
+                        INSERT INTO shipments (id, status) VALUES (%d, 'booked'); INSERT INTO invoices VALUES (%d, 1.25)""".formatted(gone, gone, gone + SHIPMENTS, gone + SHIPMENTS));
+                record(source, count);
+                Environment.SYSTEM.sleep(Duration.ofMillis(100));
+            }
+        }
+    }
+
+    private static void record(Connection source, long count) throws SQLException {
+        amendments.put(
+                Long.parseLong(rows(source, "SHOW tidewater.commit_position").getFirst()), count);
+    }
+
+    private static List<String> texts(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).toList();
+    }
+}
