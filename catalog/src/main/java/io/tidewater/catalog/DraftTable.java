@@ -57,7 +57,7 @@ final class DraftTable implements TableOperations {
 
             @Override
             public OutputFile newOutputFile(String path) {
-                return files.computeIfAbsent(path, InMemoryOutputFile::new);
+                return files.computeIfAbsent(path, _ -> new InMemoryOutputFile(path));
             }
 
             @Override
