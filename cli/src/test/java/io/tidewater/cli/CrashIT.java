@@ -32,7 +32,7 @@ class CrashIT {
                         "CREATE TABLE shipments (id bigint PRIMARY KEY); CREATE TABLE invoices (id bigint PRIMARY KEY)");
             }
             for (int crash = 0; crash < 2; crash++) {
-                long enough = acknowledged.size() + 500;
+                long enough = acknowledged.size() + 500L;
                 Threads writers = Threads.start("writer", WRITERS, _ -> writeUntilCutOff(cluster));
                 cluster.awaitStatus(status -> Objects.requireNonNullElse(status.appliedPosition(), 0L) > enough);
                 cluster.local().killAll();
