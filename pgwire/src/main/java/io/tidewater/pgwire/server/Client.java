@@ -28,6 +28,12 @@ public interface Client {
     /** Throws 57014 if the running statement was cancelled or has outlasted {@code statement_timeout}. */
     void checkCancelled();
 
+    /**
+     * Cancels a long statement whose client has closed the connection. It looks once a second at most, and only when
+     * called on the connection's own thread, so it is cheap to call often and from anywhere.
+     */
+    void cancelIfAbandoned();
+
     /** Cancels the running statement, if any, as a cancel request would. */
     void cancel();
 

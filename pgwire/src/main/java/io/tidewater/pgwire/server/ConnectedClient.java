@@ -5,6 +5,7 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.SessionSettings;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.net.SocketException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,12 +15,16 @@ import org.slf4j.LoggerFactory;
 final class ConnectedClient implements Client {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectedClient.class);
     private static final long NO_DEADLINE = 0;
+    private static final long LOOK_INTERVAL_NANOS = 1_000_000_000;
 
     private final StartupPacket startup;
     private final int processId;
     private final Socket socket;
     private final SessionSettings settings;
+    private final MessageReader in;
     private final MessageWriter out;
+    private final Thread thread = Thread.currentThread();
+    private long lastSeenNanos;
     private @Nullable Transaction transaction;
 
     // Guarded by this, so that a cancel cannot pass on to the next statement.
@@ -27,11 +32,18 @@ final class ConnectedClient implements Client {
     private volatile long deadlineNanos = NO_DEADLINE;
     private volatile @Nullable String cancelReason;
 
-    ConnectedClient(StartupPacket startup, int processId, Socket socket, SessionSettings settings, MessageWriter out) {
+    ConnectedClient(
+            StartupPacket startup,
+            int processId,
+            Socket socket,
+            SessionSettings settings,
+            MessageReader in,
+            MessageWriter out) {
         this.startup = startup;
         this.processId = processId;
         this.socket = socket;
         this.settings = settings;
+        this.in = in;
         this.out = out;
     }
 
@@ -92,6 +104,24 @@ final class ConnectedClient implements Client {
     }
 
     @Override
+    public void cancelIfAbandoned() {
+        if (!thread.equals(Thread.currentThread()) || System.nanoTime() - lastSeenNanos < LOOK_INTERVAL_NANOS) {
+            return;
+        }
+        lastSeenNanos = System.nanoTime();
+        try {
+            socket.setSoTimeout(1);
+            if (in.hasEnded()) {
+                terminate();
+            } else {
+                socket.setSoTimeout(0);
+            }
+        } catch (SocketException e) {
+            terminate();
+        }
+    }
+
+    @Override
     public void cancel() {
         cancel("user request");
     }
@@ -104,6 +134,7 @@ final class ConnectedClient implements Client {
 
     synchronized void startStatement(Session session) {
         running = session;
+        lastSeenNanos = System.nanoTime();
         startClock(settings.statementTimeout());
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.pgwire.codec.Strings;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -111,6 +112,22 @@ final class MessageReader {
                 throw new EOFException();
             }
             windowEnd += read;
+        }
+    }
+
+    /** Reads ahead, as far as there is room, to learn whether the client has closed. The socket must have a timeout. */
+    boolean hasEnded() {
+        try {
+            while (windowEnd < window.length) {
+                int read = in.read(window, windowEnd, window.length - windowEnd);
+                if (read < 0) {
+                    return true;
+                }
+                windowEnd += read;
+            }
+            return false;
+        } catch (IOException e) {
+            return !(e instanceof SocketTimeoutException);
         }
     }
 

@@ -25,10 +25,10 @@ public final class DuckResult implements AutoCloseable {
     private boolean finished;
     private boolean closed;
 
-    DuckResult(DuckConnection connection, long statement) {
+    DuckResult(DuckConnection connection, long statement, Runnable betweenTasks) {
         this.connection = connection;
         try {
-            start(statement);
+            start(statement, betweenTasks);
         } catch (RuntimeException e) {
             finished = true;
             close();
@@ -72,7 +72,7 @@ public final class DuckResult implements AutoCloseable {
     }
 
     /** Works until the first rows are ready. DuckDB's own loop would spin while other threads have all the work. */
-    private void start(long statement) {
+    private void start(long statement, Runnable betweenTasks) {
         MemorySegment out = Arena.ofAuto().allocate(JAVA_LONG);
         long state = ScopedValue.where(ScanFunction.CALLER, connection)
                 .call(() -> Api.PENDING_PREPARED_STREAMING.call(statement, out.address()));
@@ -83,6 +83,7 @@ public final class DuckResult implements AutoCloseable {
                 if (progress == FAILED) {
                     throw connection.failure(Api.PENDING_ERROR.call(pending));
                 }
+                betweenTasks.run();
                 if (progress == NO_TASK_FREE) {
                     LockSupport.parkNanos(IDLE_NANOS);
                 }

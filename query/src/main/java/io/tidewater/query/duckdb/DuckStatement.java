@@ -15,8 +15,14 @@ public final class DuckStatement implements AutoCloseable {
         this.handle = handle;
     }
 
-    /** Starts the query. The values of {@code $1}, {@code $2} and so on are booleans, longs, doubles or strings. */
-    public DuckResult execute(List<? extends @Nullable Object> parameters, List<? extends RowSource> sources) {
+    /**
+     * Runs the query until its first rows are ready.
+     *
+     * @param parameters the values of {@code $1}, {@code $2} and so on: booleans, longs, doubles or strings
+     * @param betweenTasks called often meanwhile, on this thread. It may interrupt the query, but must not throw.
+     */
+    public DuckResult execute(
+            List<? extends @Nullable Object> parameters, List<? extends RowSource> sources, Runnable betweenTasks) {
         if (Api.NPARAMS.call(handle) != parameters.size()) {
             throw new IllegalArgumentException("The query does not take " + parameters.size() + " parameters");
         }
@@ -26,7 +32,7 @@ public final class DuckStatement implements AutoCloseable {
             }
         }
         connection.attach(sources);
-        return new DuckResult(connection, handle);
+        return new DuckResult(connection, handle, betweenTasks);
     }
 
     @Override

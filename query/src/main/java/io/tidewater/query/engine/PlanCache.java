@@ -7,7 +7,6 @@ import io.tidewater.query.duckdb.DuckType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /** One DuckDB connection, and the statements that it has prepared lately. */
 final class PlanCache implements AutoCloseable {
@@ -27,18 +26,18 @@ final class PlanCache implements AutoCloseable {
         return connection;
     }
 
-    DuckResult execute(String sql, List<? extends @Nullable Object> parameters, List<ScanSource> sources) {
+    DuckResult execute(Job job, List<ScanSource> sources, RunningQuery query) {
         var key = new Key(
-                sql,
+                job.sql(),
                 sources.stream().map(ScanSource::types).toList(),
                 sources.stream()
                         .map(source -> Long.numberOfLeadingZeros(source.estimatedRows()) / 2)
                         .toList());
-        DuckStatement statement = plans.computeIfAbsent(key, _ -> connection.prepare(sql, sources));
+        DuckStatement statement = plans.computeIfAbsent(key, _ -> connection.prepare(job.sql(), sources));
         if (plans.size() > MAX_PLANS) {
             plans.pollFirstEntry().getValue().close();
         }
-        return statement.execute(parameters, sources);
+        return statement.execute(job.parameters(), sources, query::interruptIfUnwanted);
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class QueryEngine implements AutoCloseable {
     private static final int HELD_RESULT_BYTES = 128 << 20;
     private static final int MAX_OPEN_STREAMS = 256;
     private static final int WATCH_MILLIS = 10;
+    private static final int MEMORY_WATCH_MILLIS = 50;
 
     private record ResultKey(String sql, List<? extends @Nullable Object> parameters, Object inputs) {}
 
@@ -99,6 +100,17 @@ public final class QueryEngine implements AutoCloseable {
                 .build();
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        var memory = new MemoryGuard(limits.memoryBytes());
+        watchdog.scheduleWithFixedDelay(() -> guard(memory), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Nothing tells which heavy query holds the memory, so all of them stop. Quick ones end soon in any case. */
+    private void guard(MemoryGuard memory) {
+        List<RunningQuery> suspects =
+                working.stream().filter(query -> query.stage() == Stage.HEAVY).toList();
+        if (!suspects.isEmpty() && memory.isRunningAway()) {
+            suspects.forEach(RunningQuery::evict);
+        }
     }
 
     /** Works until the first rows are known. */
@@ -193,7 +205,7 @@ public final class QueryEngine implements AutoCloseable {
             if (sources.get().stream().mapToLong(ScanSource::estimatedRows).sum() > QUICK_INPUT_ROWS) {
                 return null;
             }
-            try (DuckResult result = plans.execute(job.sql(), job.parameters(), sources.get())) {
+            try (DuckResult result = plans.execute(job, sources.get(), query)) {
                 return hold(result);
             }
         } catch (RunningQuery.TrialOver e) {
@@ -226,7 +238,7 @@ public final class QueryEngine implements AutoCloseable {
         return new HeldRows(result.types(), batches, (int) bytes);
     }
 
-    private static PgException outOfRoom() {
+    static PgException outOfRoom() {
         return new PgException(
                         SqlState.OUT_OF_MEMORY, "the query needs more memory and disk than this node gives queries")
                 .withHint("Narrow it, or raise the settings query.memory and query.spill.");
@@ -260,7 +272,7 @@ public final class QueryEngine implements AutoCloseable {
             }
             query.useConnection(plans.connection());
             try {
-                result = plans.execute(job.sql(), job.parameters(), sources);
+                result = plans.execute(job, sources, query);
             } catch (RuntimeException e) {
                 release();
                 throw e;

@@ -39,6 +39,7 @@ public final class RunningQuery implements Cancellation {
     private final long thread = Thread.currentThread().threadId();
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
+    private volatile boolean evicted;
     private long trialEndsAtCpuNanos = NO_TRIAL;
     private @Nullable DuckConnection connection;
 
@@ -54,9 +55,17 @@ public final class RunningQuery implements Cancellation {
     @Override
     public void check() {
         client.check();
+        if (evicted) {
+            throw QueryEngine.outOfRoom();
+        }
         if (trialOver) {
             throw new TrialOver();
         }
+    }
+
+    /** Makes the query fail, to free its memory. */
+    void evict() {
+        evicted = true;
     }
 
     void enter(Stage next) {
@@ -78,9 +87,13 @@ public final class RunningQuery implements Cancellation {
         connection = current;
     }
 
-    /** Interrupts DuckDB if the query should stop. Called often, from the watchdog's thread. */
+    /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. Called often, from the watchdog's thread. */
     synchronized void enforce() {
         trialOver = trialEndsAtCpuNanos != NO_TRIAL && THREADS.getThreadCpuTime(thread) > trialEndsAtCpuNanos;
+        interruptIfUnwanted();
+    }
+
+    synchronized void interruptIfUnwanted() {
         try {
             check();
         } catch (RuntimeException reasonToStop) {

@@ -88,7 +88,7 @@ final class QueryRunner implements AutoCloseable {
         long startNanos = environment.nanoTime();
         Instant start = environment.now();
         var running = new RunningQuery(() -> {
-            client.checkCancelled();
+            reads.checkWanted();
             reads.checkAge(startNanos);
         });
         activity.started(query.statement(), start, running);

@@ -156,7 +156,13 @@ final class Reads {
                 Math.max(lastPosition, settings.getLong(MIN_POSITION)),
                 staleness.isZero() ? null : staleness,
                 settings.getBoolean(WHEN_CUT_OFF),
-                client::checkCancelled);
+                this::checkWanted);
+    }
+
+    /** Throws if the statement has been cancelled or its client has gone. Any thread may call this. */
+    void checkWanted() {
+        client.cancelIfAbandoned();
+        client.checkCancelled();
     }
 
     /** Stops work on a read that has outlasted the retention of replaced files. Any thread may call this. */

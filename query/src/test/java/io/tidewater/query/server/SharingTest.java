@@ -23,9 +23,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Several people on one node: runaway queries, limits and grants. */
+@Timeout(300)
 class SharingTest {
     private static final String RUNAWAY = "SELECT max(a.n + b.n + c.n) FROM numbers a, numbers b, numbers c";
 
@@ -44,7 +46,7 @@ class SharingTest {
                         "query.memory",
                         "200MB",
                         "query.spill",
-                        "300MB"));
+                        "100MB"));
         server.commitNumbers(100_000);
         owner = server.connect();
     }
@@ -73,6 +75,18 @@ class SharingTest {
     }
 
     @Test
+    void aQueryStopsWhenItsClientHasGone() throws Exception {
+        Connection leaving = server.connect();
+        CompletableFuture<String> runaway = runAway(leaving);
+        awaitLanes("heavy");
+
+        leaving.abort(Runnable::run);
+
+        assertThat(runaway.join()).isEqualTo("08006");
+        awaitLanes();
+    }
+
+    @Test
     void aTimeoutStopsAQueryAndLeavesTheSessionUsable() throws SQLException {
         rows(owner, "SET statement_timeout = 300");
         assertThat(failure(owner, RUNAWAY)).isEqualTo("57014");
@@ -86,7 +100,7 @@ class SharingTest {
         String pairs =
                 "SELECT count(*) FROM (SELECT DISTINCT a.n, b.n AS m FROM numbers a, numbers b WHERE b.n <= %d) pairs";
 
-        assertThat(rows(owner, pairs.formatted(80))).containsExactly("8000000");
+        assertThat(rows(owner, pairs.formatted(50))).containsExactly("5000000");
         assertThat(failure(owner, pairs.formatted(100_000))).isEqualTo("53200");
         assertThat(rows(owner, pairs.formatted(2))).containsExactly("200000");
     }

@@ -1,0 +1,113 @@
+package io.tidewater.query.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.pgwire.PgException;
+import io.tidewater.query.scan.Batch;
+import io.tidewater.query.scan.Cancellation;
+import io.tidewater.table.vector.LongVector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The engine on DuckDB's own SQL, which no client can send: what holds even if the translator lets something by. */
+class QueryEngineTest {
+    @TempDir
+    Path dir;
+
+    private QueryEngine engine;
+
+    @BeforeEach
+    void start() {
+        engine = new QueryEngine(
+                new EngineLimits(2, Duration.ofMillis(100), 1, 2, 200 << 20, dir.resolve("spill"), 60 << 20, 0));
+    }
+
+    @AfterEach
+    void stop() {
+        engine.close();
+    }
+
+    @Test
+    void filesAndSettingsAreOutOfReach() throws IOException {
+        Path file = Files.writeString(dir.resolve("private.txt"), "private");
+
+        assertThatThrownBy(() -> sum("SELECT size FROM read_text('" + file + "')"))
+                .hasMessageContaining("disabled");
+        assertThatThrownBy(() -> sum("COPY (SELECT 1) TO '" + file + "'")).hasMessageContaining("disabled");
+        assertThatThrownBy(() -> sum("SET enable_external_access = true")).hasMessageContaining("locked");
+        assertThat(file).hasContent("private");
+    }
+
+    @Test
+    void aQueryThatOutgrowsTheQuickLaneGivesEachRowOnce() {
+        assertThat(sum("SELECT * FROM range(10)")).isEqualTo(45);
+        assertThat(engine.gauges()).containsEntry("heavy_queries_total", 0L);
+
+        assertThat(sum("SELECT * FROM range(1000000)")).as("too many rows").isEqualTo(499_999_500_000L);
+        assertThat(sum("SELECT count(DISTINCT range) FROM range(4000000)"))
+                .as("too much memory")
+                .isEqualTo(4_000_000);
+        assertThat(engine.gauges()).containsEntry("heavy_queries_total", 2L);
+    }
+
+    @Test
+    void anErrorAfterTheFirstRowsIsNotTakenForTheEnd() {
+        assertThatThrownBy(() ->
+                        sum("SELECT CASE WHEN range < 2000000 THEN range ELSE error('late') END FROM range(3000000)"))
+                .isInstanceOf(PgException.class);
+    }
+
+    @Test
+    void cancellingStopsAQueryThatReadsNoTable() {
+        Cancellation onceHeavy = () -> {
+            if (engine.gauges().get("heavy_queries_total").intValue() > 0
+                    && engine.gauges().get("queries_running").intValue() > 0) {
+                throw new IllegalStateException("cancelled");
+            }
+        };
+
+        assertThatThrownBy(() -> sum("SELECT max(range) FROM range(1000000000000000)", onceHeavy))
+                .hasMessage("cancelled");
+    }
+
+    @Test
+    void spillFilesGoWithTheQueryThatFilledThem() {
+        assertThatThrownBy(() -> sum("SELECT count(DISTINCT hash(range)) FROM range(1000000000000)"))
+                .hasMessageContaining("more memory and disk");
+
+        assertThat(dir.resolve("spill")).isEmptyDirectory();
+    }
+
+    @Test
+    void aQueryIsStoppedWhenMemoryThatDuckDbDoesNotCountRunsAway() {
+        assertThatThrownBy(() -> sum("SELECT quantile_disc(range, 0.5) FROM range(1000000000)"))
+                .hasMessageContaining("more memory and disk");
+
+        assertThat(sum("SELECT * FROM range(1000000)")).isEqualTo(499_999_500_000L);
+    }
+
+    private long sum(String sql) {
+        return sum(sql, Cancellation.NONE);
+    }
+
+    private long sum(String sql, Cancellation cancellation) {
+        long sum = 0;
+        try (Answer answer =
+                engine.run(new Job(sql, List.of(), List.of(), List::of, null), new RunningQuery(cancellation))) {
+            for (Batch batch = answer.next(); batch != null; batch = answer.next()) {
+                for (long value : ((LongVector) batch.columns().getFirst()).values()) {
+                    sum += value;
+                }
+            }
+        }
+        return sum;
+    }
+}
