@@ -27,7 +27,7 @@ final class Lane implements AutoCloseable {
     private final Deque<PlanCache> idle = new ArrayDeque<>();
     private boolean closed;
 
-    Lane(Map<String, String> options) {
+    Lane(Map<String, String> options, long spillBytes) {
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
         database = new DuckDatabase(all);
@@ -40,6 +40,8 @@ final class Lane implements AutoCloseable {
         }
         try (DuckConnection connection = database.connect()) {
             Engine.setUp().forEach(connection::run);
+            // DuckDB accepts this one among the options, and then ignores it.
+            connection.run("SET max_temp_directory_size = '" + spillBytes + "B'");
             connection.run("SET enable_external_access = false; SET lock_configuration = true");
         }
     }

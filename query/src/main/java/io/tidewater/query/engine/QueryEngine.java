@@ -74,20 +74,21 @@ public final class QueryEngine implements AutoCloseable {
     public QueryEngine(EngineLimits limits) {
         this.limits = limits;
         emptySpillDirectory();
-        quick = new Lane(Map.of("threads", "1", "memory_limit", limits.memoryBytes() / 4 + "B", "temp_directory", ""));
-        heavy = new Lane(Map.of(
-                "threads",
-                Integer.toString(limits.heavyThreads()),
-                "memory_limit",
-                limits.memoryBytes() / 4 * 3 + "B",
-                "temp_directory",
-                limits.spillDirectory().toString(),
-                "max_temp_directory_size",
-                limits.spillBytes() + "B",
-                "scheduler_process_partial",
-                "true",
-                "preserve_insertion_order",
-                "false"));
+        quick = new Lane(
+                Map.of("threads", "1", "memory_limit", limits.memoryBytes() / 4 + "B", "temp_directory", ""), 0);
+        heavy = new Lane(
+                Map.of(
+                        "threads",
+                        Integer.toString(limits.heavyThreads()),
+                        "memory_limit",
+                        limits.memoryBytes() / 4 * 3 + "B",
+                        "temp_directory",
+                        limits.spillDirectory().toString(),
+                        "scheduler_process_partial",
+                        "true",
+                        "preserve_insertion_order",
+                        "false"),
+                limits.spillBytes());
         quickGate = new Gate(limits.quickQueries());
         heavyGate = new Gate(limits.heavyQueries());
         fetchGate = new Gate(limits.heavyQueries());

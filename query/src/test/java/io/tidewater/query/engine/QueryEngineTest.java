@@ -79,8 +79,8 @@ class QueryEngineTest {
     }
 
     @Test
-    void spillFilesGoWithTheQueryThatFilledThem() {
-        assertThatThrownBy(() -> sum("SELECT count(DISTINCT hash(range)) FROM range(1000000000000)"))
+    void spillingStopsAtItsLimitAndLeavesNoFiles() {
+        assertThatThrownBy(() -> sum("SELECT count(DISTINCT hash(range)) FROM range(50000000)"))
                 .hasMessageContaining("more memory and disk");
 
         assertThat(dir.resolve("spill")).isEmptyDirectory();

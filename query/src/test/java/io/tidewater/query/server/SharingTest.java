@@ -101,7 +101,7 @@ class SharingTest {
                 "SELECT count(*) FROM (SELECT DISTINCT a.n, b.n AS m FROM numbers a, numbers b WHERE b.n <= %d) pairs";
 
         assertThat(rows(owner, pairs.formatted(50))).containsExactly("5000000");
-        assertThat(failure(owner, pairs.formatted(100_000))).isEqualTo("53200");
+        assertThat(failure(owner, pairs.formatted(2000))).isEqualTo("53200");
         assertThat(rows(owner, pairs.formatted(2))).containsExactly("200000");
     }
 
