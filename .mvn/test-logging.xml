@@ -4,7 +4,7 @@
       <pattern>%d{HH:mm:ss.SSS} %level %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
-  <logger name="org.apache.ratis" level="OFF"/>
+  <logger name="org.apache.ratis" level="${tidewater.ratis.log:-OFF}"/>
   <root level="${tidewater.log:-ERROR}">
     <appender-ref ref="console"/>
   </root>

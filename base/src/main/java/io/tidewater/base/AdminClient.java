@@ -1,4 +1,6 @@
 package io.tidewater.base;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import java.net.URI;
@@ -17,10 +19,8 @@ public final class AdminClient {
     public static final String CLUSTER_HEADER = "Tidewater-Cluster";
 
     private static final Duration PATIENCE = Duration.ofSeconds(2);
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(PATIENCE)
-            .build();
+    /** By cluster, so that repeated polls keep their connections. */
+    private static final Map<String, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
     private final ClusterConfig config;
 
@@ -38,7 +38,7 @@ public final class AdminClient {
         HttpRequest request = HttpRequest.newBuilder(uri(node).resolve(REPORT_PATH))
                 .timeout(PATIENCE)
                 .build();
-        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        return http().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(reply -> reply.headers()
                                 .allValues(CLUSTER_HEADER)
                                 .contains(config.id().toString())
@@ -52,8 +52,16 @@ public final class AdminClient {
                                 : "It is down. Start it with `tidewater start %s`.".formatted(node.name())));
     }
 
+    private HttpClient http() {
+        boolean encrypted = ClusterTls.isRequired(config);
+        return CLIENTS.computeIfAbsent(encrypted ? config.id().toString() : "plain", _ -> {
+            var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE);
+            return (encrypted ? client.sslContext(ClusterTls.forClient(config).context()) : client).build();
+        });
+    }
+
     /** The node's status page. */
     public URI uri(NodeSpec node) {
-        return URI.create("http://%s:%d/".formatted(node.host(), node.adminPort()));
+        return URI.create("%s://%s:%d/".formatted(ClusterTls.scheme(config), node.host(), node.adminPort()));
     }
 }

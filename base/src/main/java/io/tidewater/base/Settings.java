@@ -107,6 +107,11 @@ public final class Settings {
             share("store.inject_late_arrivals", "Share of requests that get no reply and take effect up to 5 s later.");
 
     // Processes
+    public static final Setting<String> TLS_CLUSTER = choice(
+            "tls.cluster",
+            "When all ports use TLS, with the cluster's own certificates: `auto`, once any node is off loopback, or `always`.",
+            "auto",
+            "always");
     public static final Setting<String> STORE_URL =
             text("store.url", "s3://tidewater", "The bucket, and the prefix in it, that holds the mirror.");
     public static final Setting<String> STORE_ENDPOINT = text(

@@ -28,7 +28,13 @@ public final class Tls {
 
     private Tls() {}
 
-    /** Null if TLS is not set up. */
+    /** For the ports that users' clients reach: the operator's certificate, or else the cluster's own if it needs one. */
+    public static @Nullable SSLContext forUsers(NodeContext node) {
+        SSLContext operators = serverContext(node.config());
+        return operators != null ? operators : ClusterTls.ifRequired(node);
+    }
+
+    /** The operator's certificate, or null if there is none. */
     public static @Nullable SSLContext serverContext(ClusterConfig config) {
         if (config.get(Settings.TLS_CERTIFICATE).isEmpty()
                 && config.get(Settings.TLS_KEY).isEmpty()) {

@@ -1,4 +1,6 @@
 package io.tidewater.cli;
+import io.tidewater.cli.command.StoreCommand;
+import io.tidewater.cli.command.CertificateCommand;
 
 import io.tidewater.base.Units;
 import io.tidewater.base.UserError;
@@ -35,6 +37,8 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             StatusCommand.class,
             EnvCommand.class,
+            StoreCommand.class,
+            CertificateCommand.class,
             BenchCommand.class,
             UserCommand.class,
             VerifyCommand.class,

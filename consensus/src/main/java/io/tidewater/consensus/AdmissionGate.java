@@ -1,4 +1,6 @@
 package io.tidewater.consensus;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
@@ -22,7 +24,7 @@ record AdmissionGate(String peerService, Admission admission) implements ServerI
             refuse(call, "This member has not been admitted since it started");
             return new ServerCall.Listener<>() {};
         }
-        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+        return new SimpleForwardingServerCallListener<>(next.startCall(hidingLogFromCandidates(call), headers)) {
             private boolean refused;
 
             @Override
@@ -40,6 +42,20 @@ record AdmissionGate(String peerService, Admission admission) implements ServerI
                 if (!refused) {
                     super.onHalfClose();
                 }
+            }
+        };
+    }
+
+    /**
+     * A Ratis candidate ignores the votes of members whose logs are empty, so the one surviving disk could never lead
+     * again. The floor has already made such a vote safe.
+     */
+    private static <Q, R> ServerCall<Q, R> hidingLogFromCandidates(ServerCall<Q, R> call) {
+        return new SimpleForwardingServerCall<>(call) {
+            @Override
+            @SuppressWarnings("unchecked") // The reply keeps its class.
+            public void sendMessage(R reply) {
+                super.sendMessage(reply instanceof RequestVoteReplyProto vote ? (R) vote.toBuilder().clearLastEntry().build() : reply);
             }
         };
     }

@@ -1,4 +1,5 @@
 package io.tidewater.consensus;
+import java.util.stream.Collectors;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
@@ -13,5 +14,10 @@ public record Group(ClusterConfig cluster, List<NodeSpec> members) {
     /** Unique to this role of this cluster, so that another group's disk or peer is never mistaken for ours. */
     String name() {
         return cluster.id() + "/" + members.getFirst().role();
+    }
+
+    /** Nodes that disagree about this would count majorities differently, so they must not talk. */
+    String roster() {
+        return members.stream().map(NodeSpec::name).sorted().collect(Collectors.joining(","));
     }
 }

@@ -1,4 +1,5 @@
 package io.tidewater.consensus;
+import io.tidewater.base.ClusterTls;
 
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class GroupClient implements AutoCloseable {
 
     public GroupClient(Group group) {
         this.members = group.members();
-        this.channels = new PeerChannels(group);
+        this.channels = new PeerChannels(group, ClusterTls.forClient(group.cluster()));
         this.leader = new KnownLeader(members.getFirst(), 0);
     }
 

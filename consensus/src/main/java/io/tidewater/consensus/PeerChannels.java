@@ -1,4 +1,9 @@
 package io.tidewater.consensus;
+import io.tidewater.base.ClusterTls;
+import java.io.UncheckedIOException;
+import javax.net.ssl.SSLException;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -26,20 +31,32 @@ final class PeerChannels implements AutoCloseable {
     private final Map<NodeSpec, ManagedChannel> channels = new HashMap<>();
     private volatile long reconnectedAt = System.nanoTime();
 
-    PeerChannels(Group group) {
+    PeerChannels(Group group, ClusterTls tls) {
+        SslContext encryption = clientContext(tls);
         for (PeerRpc rpc : PeerRpc.values()) {
-            methods.put(rpc, rpc.method(group.name()));
+            methods.put(rpc, rpc.method(group));
         }
         for (NodeSpec member : group.members()) {
             channels.put(
                     member,
                     NettyChannelBuilder.forAddress(member.host(), member.peerPort())
                             .proxyDetector(_ -> null)
-                            .usePlaintext()
+                            .sslContext(encryption)
                             .directExecutor()
                             .disableRetry()
                             .maxInboundMessageSize(PeerRpc.MAX_MESSAGE_BYTES)
                             .build());
+        }
+    }
+
+    private static SslContext clientContext(ClusterTls tls) {
+        try {
+            return GrpcSslContexts.forClient()
+                    .keyManager(tls.keyManager())
+                    .trustManager(tls.trustManager())
+                    .build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -18,12 +18,12 @@ enum PeerRpc {
 
     static final int MAX_MESSAGE_BYTES = 16 << 20;
 
-    /** The group's name is part of the service's, so another group on this port answers nothing. */
-    static String service(String group) {
-        return "tidewater." + RatisSettings.groupId(group).getUuid();
+    /** The group's name and roster are part of the service's, so another group on this port answers nothing. */
+    static String service(Group group) {
+        return "tidewater." + RatisSettings.groupId(group.name() + "/" + group.roster()).getUuid();
     }
 
-    MethodDescriptor<byte[], byte[]> method(String group) {
+    MethodDescriptor<byte[], byte[]> method(Group group) {
         return MethodDescriptor.newBuilder(Bytes.INSTANCE, Bytes.INSTANCE)
                 .setType(MethodDescriptor.MethodType.UNARY)
                 .setFullMethodName(

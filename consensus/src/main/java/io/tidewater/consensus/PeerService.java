@@ -25,7 +25,7 @@ final class PeerService {
         this.status = status;
     }
 
-    ServerServiceDefinition definition(String group) {
+    ServerServiceDefinition definition(Group group) {
         var service = ServerServiceDefinition.builder(PeerRpc.service(group));
         for (PeerRpc rpc : PeerRpc.values()) {
             service.addMethod(

@@ -1,4 +1,6 @@
 package io.tidewater.consensus;
+import io.tidewater.base.ClusterTls;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -50,7 +52,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private long latestLabel = -1;
     private long previousLabel = -1;
 
-    RatisRun(GroupConfig config, StateMachine machine, PeerChannels peers, BooleanSupplier acceptsLoss)
+    RatisRun(GroupConfig config, StateMachine machine, ClusterTls tls, PeerChannels peers, BooleanSupplier acceptsLoss)
             throws IOException {
         this.config = config;
         this.acceptsLoss = acceptsLoss;
@@ -59,8 +61,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.adapter = new MachineAdapter(config, machine, snapshots, peers, this::fail);
         this.admission = new Admission(config, peers, this);
         var parameters = new Parameters();
-        var service = new PeerService(machine, adapter, this::status).definition(config.name());
-        var gate = new AdmissionGate(PeerRpc.service(config.name()), admission);
+        GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
+        var service = new PeerService(machine, adapter, this::status).definition(config.group());
+        var gate = new AdmissionGate(PeerRpc.service(config.group()), admission);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters, (builder, _) -> builder.addService(service).intercept(gate));
         new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail).addTo(parameters);
@@ -75,6 +78,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     }
 
     void start() throws IOException {
+        // The first address that Ratis hears for a peer wins, so the cluster's file overrides those in the log.
+        server.getServerRpc().addRaftPeers(RatisSettings.group(config).getPeers());
         server.start();
         RaftServer.Division started = server.getDivision(group);
         division = started;

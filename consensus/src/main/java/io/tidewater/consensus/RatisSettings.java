@@ -69,8 +69,6 @@ final class RatisSettings {
         GrpcConfigKeys.setMessageSizeMax(
                 properties, SizeInBytes.valueOf(2L * maxRecordBytes(config) + PeerRpc.MAX_MESSAGE_BYTES));
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxRecordBytes(config)));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
         Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);

@@ -1,4 +1,10 @@
 package io.tidewater.consensus;
+import io.tidewater.base.ClusterTls;
+import java.nio.file.Path;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -26,6 +32,7 @@ public final class Replica implements AutoCloseable {
 
     private final GroupConfig config;
     private final StateMachine machine;
+    private final ClusterTls tls;
     private final PeerChannels peers;
     private final ScheduledExecutorService chores;
     private volatile @Nullable RatisRun run;
@@ -38,7 +45,8 @@ public final class Replica implements AutoCloseable {
         this.config = config;
         this.machine = machine;
         this.acceptsLoss = config.acceptDataLoss();
-        this.peers = new PeerChannels(config.group());
+        this.tls = ClusterTls.forHost(config.group().cluster(), config.self().host());
+        this.peers = new PeerChannels(config.group(), tls);
         this.chores = Executors.newScheduledThreadPool(
                 3, Thread.ofPlatform().daemon().name("replica-", 0).factory());
     }
@@ -92,12 +100,13 @@ public final class Replica implements AutoCloseable {
 
     private RatisRun startRun() throws IOException {
         Files.createDirectories(config.directory());
+        requireSameRoster();
         requireFreePort();
         var repair = new DiskRepair(config, acceptsLoss);
         while (true) {
             RatisRun started = null;
             try {
-                started = new RatisRun(config, machine, peers, () -> acceptsLoss);
+                started = new RatisRun(config, machine, tls, peers, () -> acceptsLoss);
                 started.start();
                 return started;
             } catch (IOException | RuntimeException e) {
@@ -108,6 +117,20 @@ public final class Replica implements AutoCloseable {
                     throw new IOException("Cannot open the log in %s: %s".formatted(config.directory(), reason(e)), e);
                 }
             }
+        }
+    }
+
+    /** Ratis would keep the members that it has logged, while we counted those in the cluster's file. */
+    private void requireSameRoster() throws IOException {
+        Path file = config.directory().resolve("members");
+        String now = config.group().roster();
+        String before = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+        if (before.isEmpty()) {
+            Files.writeString(file, now, CREATE, WRITE, SYNC);
+        } else if (!before.equals(now)) {
+            throw new IOException(("The voters were %s, and the cluster's file now makes them %s. They cannot change;"
+                            + " for store nodes, name the old ones in store.voters.")
+                    .formatted(before, now));
         }
     }
 

@@ -1,4 +1,6 @@
 package io.tidewater.consensus;
+import java.util.Map;
+import io.tidewater.base.Secret;
 
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -94,7 +96,7 @@ class ReplicaTest {
                 Replica replica = group.replicas[leader];
                 long applied = replica.status().appliedIndex();
                 if (applied > 200 && applied < 600) {
-                    until("a snapshot is taken", () -> hasSnapshotAfter(group, leader, applied - 80));
+                    until("a snapshot is taken", () -> group.hasSnapshotAfter(leader, applied - 80));
                 }
             }
             until("the log's start is purged", () -> !canRead(group.replicas[leader], first));
@@ -124,13 +126,16 @@ class ReplicaTest {
         }
     }
 
-    private static boolean hasSnapshotAfter(TestGroup group, int member, long index) {
-        try {
-            return group.files(member, "nested").stream()
-                    .map(file -> file.getParent().getFileName().toString().replaceAll(".*\\D", ""))
-                    .anyMatch(label -> !label.isEmpty() && Long.parseLong(label) > index);
-        } catch (IOException | UncheckedIOException _) {
-            return false; // The snapshot was being replaced.
+    @Test
+    void aClientWithAnotherClustersKeyIsRefused() throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            var cluster = group.group.cluster().withSecrets(Map.of(Secret.CLUSTER_KEY, "guess"));
+            try (var stranger = new GroupClient(new Group(cluster, group.group.members()))) {
+                assertThatThrownBy(() -> stranger.command(new byte[] {'x'}, Duration.ofSeconds(1)))
+                        .isInstanceOf(IOException.class);
+            }
+            assertThat(group.machines[0].words()).isEmpty();
         }
     }
 

@@ -1,4 +1,5 @@
 package io.tidewater.consensus;
+import java.io.UncheckedIOException;
 
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -49,6 +50,16 @@ final class TestGroup implements AutoCloseable {
             return files.filter(file -> file.getFileName().toString().startsWith(prefix))
                     .sorted()
                     .toList();
+        }
+    }
+
+    boolean hasSnapshotAfter(int member, long index) {
+        try {
+            return files(member, "nested").stream()
+                    .map(file -> file.getParent().getFileName().toString().replaceAll(".*\\D", ""))
+                    .anyMatch(label -> !label.isEmpty() && Long.parseLong(label) > index);
+        } catch (IOException | UncheckedIOException _) {
+            return false; // The snapshot was being replaced.
         }
     }
 

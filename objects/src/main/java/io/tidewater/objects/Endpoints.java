@@ -1,4 +1,5 @@
 package io.tidewater.objects;
+import javax.net.ssl.TrustManager;
 
 import com.google.common.base.Suppliers;
 import java.io.UncheckedIOException;
@@ -53,8 +54,9 @@ final class Endpoints implements AutoCloseable {
         }
     }
 
-    Endpoints(S3Location location, AwsCredentialsProvider credentials) {
+    Endpoints(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust) {
         http = Apache5HttpClient.builder()
+                .tlsTrustManagersProvider(trust == null ? null : () -> new TrustManager[] {trust})
                 .maxConnections(MAX_CONNECTIONS)
                 .connectionTimeout(CONNECT_TIMEOUT)
                 .expectContinueEnabled(false)

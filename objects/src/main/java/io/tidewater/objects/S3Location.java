@@ -1,4 +1,5 @@
 package io.tidewater.objects;
+import io.tidewater.base.ClusterTls;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Role;
@@ -23,7 +24,7 @@ public record S3Location(List<URI> endpoints, String region, String bucket, Stri
         String endpoint = config.get(Settings.STORE_ENDPOINT);
         List<URI> endpoints = endpoint.isEmpty()
                 ? config.nodes(Role.STORE).stream()
-                        .map(node -> URI.create("http://" + node.address()))
+                        .map(node -> URI.create(ClusterTls.scheme(config) + "://" + node.address()))
                         .toList()
                 : List.of(URI.create(endpoint));
         return parse(config.get(Settings.STORE_URL), endpoints, config.get(Settings.STORE_REGION));

@@ -1,4 +1,8 @@
 package io.tidewater.objects;
+import io.tidewater.base.ClusterTls;
+import javax.net.ssl.TrustManager;
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
@@ -41,13 +45,20 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final LongAdder bytesCreated = new LongAdder();
 
     public S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
+        this(location, credentials, null);
+    }
+
+    /** @param trust null for the authorities that the JVM trusts */
+    private S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust) {
         this.location = location;
-        this.endpoints = new Endpoints(location, credentials);
+        this.endpoints = new Endpoints(location, credentials, trust);
     }
 
     /** Uses the cluster's keys if it has any, and otherwise the usual AWS settings. */
     public static S3ObjectStore open(ClusterConfig config) {
-        return new S3ObjectStore(S3Location.of(config), credentials(config));
+        boolean builtIn = config.get(Settings.STORE_ENDPOINT).isEmpty() && !config.nodes(Role.STORE).isEmpty();
+        TrustManager trust = builtIn && ClusterTls.isRequired(config) ? ClusterTls.forClient(config).trustManager() : null;
+        return new S3ObjectStore(S3Location.of(config), credentials(config), trust);
     }
 
     public static AwsCredentialsProvider credentials(ClusterConfig config) {

@@ -53,7 +53,7 @@ public final class QueryNode implements Node {
                 Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE));
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())
-                        .withTls(Tls.serverContext(context.config()))
+                        .withTls(Tls.forUsers(context))
                         .withMaxConnections(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)))
                         .withThreads(QueryBackend.sessionThreads()),
                 backend);

@@ -1,4 +1,5 @@
 package io.tidewater.source;
+import io.tidewater.base.Tls;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
@@ -89,7 +90,7 @@ public final class SourceNode implements Node {
 
     private void open() throws IOException {
         server = PgServer.start(
-                ServerOptions.on(context.self().host(), context.self().port()), new Sessions());
+                ServerOptions.on(context.self().host(), context.self().port()).withTls(Tls.forUsers(context)), new Sessions());
         long snapshotEveryBytes = Math.clamp(bounds.maxBacklogBytes() / 8, MIB, 256 * MIB);
         member = io.tidewater.consensus.Replica.start(
                 GroupConfig.of(

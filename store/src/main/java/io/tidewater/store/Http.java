@@ -1,4 +1,8 @@
 package io.tidewater.store;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 import io.tidewater.base.UserError;
 import java.time.Duration;
@@ -22,7 +26,7 @@ final class Http {
 
     private Http() {}
 
-    static Server serve(String name, String host, int port, Handler handler) {
+    static Server serve(String name, String host, int port, @Nullable SSLContext tls, Handler handler) {
         var server = new Server(threads(name));
         var configuration = new HttpConfiguration();
         configuration.setSendServerVersion(false);
@@ -30,7 +34,10 @@ final class Http {
         configuration.setRequestHeaderSize(16 << 10);
         configuration.setHeaderCacheCaseSensitive(true); // Signatures cover header values exactly as they were sent.
         configuration.setInputBufferSize(BUFFER_BYTES);
-        var connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(configuration));
+        var http = new HttpConnectionFactory(configuration);
+        var connector = tls == null
+                ? new ServerConnector(server, 1, 1, http)
+                : new ServerConnector(server, 1, 1, encrypted(tls, http), http);
         connector.setHost(host);
         connector.setPort(port);
         connector.setIdleTimeout(IDLE.toMillis());
@@ -46,8 +53,19 @@ final class Http {
         return server;
     }
 
-    static HttpClient client() {
+    private static SslConnectionFactory encrypted(SSLContext tls, HttpConnectionFactory http) {
+        var contexts = new SslContextFactory.Server();
+        contexts.setSslContext(tls);
+        var factory = new SslConnectionFactory(contexts, http.getProtocol());
+        factory.setEnsureSecureRequestCustomizer(false); // It would refuse clients that come through a proxy's name.
+        return factory;
+    }
+
+    static HttpClient client(@Nullable SSLContext tls) {
+        var contexts = new SslContextFactory.Client();
+        contexts.setSslContext(tls);
         var client = new HttpClient();
+        client.setSslContextFactory(contexts);
         client.setExecutor(threads("peer-client"));
         client.setConnectTimeout(Duration.ofSeconds(2).toMillis());
         client.setIdleTimeout(IDLE.dividedBy(2).toMillis());

@@ -1,4 +1,6 @@
 package io.tidewater.store;
+import io.tidewater.base.ClusterTls;
+import javax.net.ssl.SSLContext;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -74,16 +76,17 @@ public final class StoreNode implements Node {
                 Thread.ofPlatform().daemon().name("disk-", 0).factory());
         resources.register(diskThreads::close);
         String token = peerToken(config);
-        HttpClient client = stopLater(Http.client());
-        this.peers = new Peers(client, "http", token);
+        SSLContext tls = ClusterTls.ifRequired(context);
+        HttpClient client = stopLater(Http.client(tls));
+        this.peers = new Peers(client, ClusterTls.scheme(config), token);
         var copies = new Copies(self.name(), disk, peers, diskThreads, requiredCopies);
         this.upkeep = new Upkeep(
                 self.name(), disk, copies, peers, namespace, diskThreads, context.get(Settings.STORE_SCRUB_INTERVAL));
         var bucket = new Bucket(S3Location.of(config).bucket(), namespace, copies, peers, context.environment());
         this.s3 = new S3Handler(signatures(context), bucket, new Weather(context));
 
-        stopLater(Http.serve("blobs", self.host(), self.extraPort(), new BlobHandler(disk, token)));
-        stopLater(Http.serve("s3", self.host(), self.port(), s3));
+        stopLater(Http.serve("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, token)));
+        stopLater(Http.serve("s3", self.host(), self.port(), tls, s3));
         this.heartbeat = resources.register(new Chore("heartbeat", HEARTBEAT, this::beat));
         resources.register(new Chore("upkeep", Upkeep.PERIOD, upkeep::step));
     }
@@ -147,6 +150,7 @@ public final class StoreNode implements Node {
         if (vote.serving()) {
             heartbeat.failure().ifPresent(cause -> problems.add("It cannot reach the namespace. " + cause));
         }
+        upkeep.problem().ifPresent(problems::add);
         disk.problem().ifPresent(problems::add);
         Map<String, Number> gauges = new HashMap<>(vote.gauges());
         gauges.put("store_requests_total", s3.requests());

@@ -1,4 +1,12 @@
 package io.tidewater.store;
+import java.util.List;
+import java.util.ArrayList;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import io.tidewater.base.Gauges;
 
 import static io.tidewater.testkit.Eventually.until;
 
@@ -19,7 +27,7 @@ import java.util.stream.IntStream;
 /** Store nodes in this process, on real sockets and disks, without the injected delay. */
 final class TestStore implements AutoCloseable {
     final Map<Integer, Node> running = new ConcurrentHashMap<>();
-    ClusterConfig config;
+    final ClusterConfig config;
 
     TestStore(Path directory, int nodes, Map<String, String> settings) {
         config = ClusterConfig.generate(
@@ -55,6 +63,45 @@ final class TestStore implements AutoCloseable {
 
     S3ObjectStore client() {
         return S3ObjectStore.open(config);
+    }
+
+    List<Path> blobs(int node) {
+        List<Path> files = new ArrayList<>();
+        for (File shard : spec(node).dataDir().resolve("blobs").toFile().listFiles()) {
+            Stream.of(shard.listFiles()).map(File::toPath).forEach(files::add);
+        }
+        return files;
+    }
+
+    /** By the leader's report, or -1 if nobody leads. */
+    long objects() {
+        return gauge(Gauges.STORE_OBJECTS);
+    }
+
+    /** Waits until the running nodes hold three copies of each object and nothing else, each where it belongs. */
+    void awaitCopies(int objects) {
+        until(
+                "there are three copies of each object",
+                () -> objects() == objects
+                        && gauge("store_copies_to_move") == 0
+                        && running.keySet().stream().mapToInt(node -> blobs(node).size()).sum() == 3 * objects);
+    }
+
+    boolean allCopiesEqual(byte[] expected) {
+        return running.keySet().stream().flatMap(node -> blobs(node).stream()).allMatch(file -> {
+            try {
+                return Arrays.equals(Files.readAllBytes(file), expected);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private long gauge(String name) {
+        return (long) running.values().stream()
+                .flatMapToDouble(node -> node.report().gauge(name).stream())
+                .findAny()
+                .orElse(-1);
     }
 
     @Override

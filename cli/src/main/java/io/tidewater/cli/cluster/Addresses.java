@@ -1,4 +1,5 @@
 package io.tidewater.cli.cluster;
+import io.tidewater.base.ClusterTls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -37,7 +38,7 @@ public record Addresses(ClusterConfig config) {
                 "TIDEWATER_CATALOG_URI",
                 "%s://%s:%d"
                         .formatted(
-                                Tls.serverContext(config) == null ? "http" : "https",
+                                Tls.serverContext(config) == null ? ClusterTls.scheme(config) : "https",
                                 firstQueryNode().host(),
                                 firstQueryNode().extraPort()));
         variables.put("TIDEWATER_CATALOG_TOKEN", config.secret(Secret.CATALOG_TOKEN));

@@ -1,4 +1,5 @@
 package io.tidewater.cli.cluster;
+import io.tidewater.store.StoreAdmin;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
@@ -87,6 +88,18 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
             }
         });
         return config.withNodes(nodes).withSettings(settings);
+    }
+
+    /** The new node comes last. It holds bytes and serves S3, and does not vote. */
+    public static ClusterConfig withAnotherStoreNode(ClusterConfig config, Path dir) {
+        List<NodeSpec> stores = config.nodes(Role.STORE);
+        if (stores.isEmpty()) {
+            throw new UserError("This cluster uses an outside S3 service, and has no store nodes.");
+        }
+        List<NodeSpec> nodes = new ArrayList<>(config.nodes());
+        grow(nodes, Role.STORE, stores.size() + 1, stores.getFirst().port(), dir);
+        Ports.requireFree(nodes.getLast());
+        return StoreAdmin.withFixedVoters(config).withNodes(nodes);
     }
 
     /** Adds nodes of the role, under unused names and ports, until there are {@code count}. */

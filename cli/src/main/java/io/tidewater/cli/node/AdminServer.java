@@ -1,4 +1,5 @@
 package io.tidewater.cli.node;
+import io.tidewater.base.ClusterTls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,7 +43,7 @@ final class AdminServer {
     }
 
     static void start(NodeContext context, Supplier<NodeReport> report, TableSizes tables) {
-        HttpServer server = HttpPorts.bind(context.self(), context.self().adminPort(), null);
+        HttpServer server = HttpPorts.bind(context.self(), context.self().adminPort(), ClusterTls.ifRequired(context));
         server.createContext("/", new AdminServer(context.config(), report, tables)::handle);
         // Platform threads answer even when a role keeps every virtual thread's carrier busy.
         server.setExecutor(Executors.newCachedThreadPool());

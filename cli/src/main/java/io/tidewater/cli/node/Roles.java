@@ -22,7 +22,7 @@ final class Roles {
             case APPLY -> throw new UserError("This build has no apply.");
             case QUERY -> {
                 CatalogServer.start(
-                        HttpPorts.bind(context.self(), context.self().extraPort(), Tls.serverContext(context.config())),
+                        HttpPorts.bind(context.self(), context.self().extraPort(), Tls.forUsers(context)),
                         context,
                         store);
                 yield QueryNode.start(context, store);

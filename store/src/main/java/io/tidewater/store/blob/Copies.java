@@ -87,14 +87,22 @@ public final class Copies {
     public void read(StoredObject object, long from, long to, ByteSink sink) throws IOException {
         try (BlobReader local = openLocal(object)) {
             for (long at = from; at < to; ) {
-                ByteBuffer piece = local == null ? null : readLocal(object, local, at, to);
-                if (piece == null) {
-                    piece = readRemote(object, at, Math.min(to, at + REMOTE_PIECE_BYTES));
+                ByteBuffer piece;
+                try {
+                    piece = readPiece(object, local, at, to);
+                } catch (IOException _) {
+                    // Every copy may be damaged somewhere in the piece, and yet not in the same block.
+                    piece = readPiece(object, local, at, Math.min(to, at - at % Blob.BLOCK_BYTES + Blob.BLOCK_BYTES));
                 }
                 at += piece.remaining();
                 sink.write(piece);
             }
         }
+    }
+
+    private ByteBuffer readPiece(StoredObject object, @Nullable BlobReader local, long from, long to) throws IOException {
+        ByteBuffer piece = local == null ? null : readLocal(object, local, from, to);
+        return piece != null ? piece : readRemote(object, from, Math.min(to, from + REMOTE_PIECE_BYTES));
     }
 
     private @Nullable BlobReader openLocal(StoredObject object) {

@@ -1,4 +1,7 @@
 package io.tidewater.store.blob;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.store.namespace.StoredObject;
 
 import com.google.common.collect.Lists;
 import io.tidewater.store.namespace.BlobId;
@@ -36,6 +39,8 @@ public final class Upkeep {
     private final Duration scrubInterval;
     private final LongAdder repairs = new LongAdder();
     private volatile boolean audited;
+    private volatile @Nullable String unmended;
+    private volatile long unmendedAt;
     private int nextShard;
     /** Starts anywhere, so that frequent restarts do not always scrub the same copies. */
     private BlobId scrubbedThrough = new BlobId(UUID.randomUUID(), 0);
@@ -62,6 +67,11 @@ public final class Upkeep {
     /** Whether this node has compared its disk with the namespace since it started. */
     public boolean hasAudited() {
         return audited;
+    }
+
+    /** A damaged copy is tried again at every step, so one that was not mentioned lately has been mended. */
+    public Optional<String> problem() {
+        return Optional.ofNullable(unmended).filter(_ -> System.nanoTime() - unmendedAt < PERIOD.multipliedBy(10).toNanos());
     }
 
     public long repairs() {
@@ -154,6 +164,12 @@ public final class Upkeep {
             repair.reconcile(placement);
             repairs.increment();
         } catch (IOException e) {
+            StoredObject object = placement.object();
+            if (object.holders().contains(self) && !disk.vouchFor(Blob.of(object))) {
+                disk.suspect(object.blob());
+                unmended = "Its copy of %s is damaged, and cannot be mended yet. %s".formatted(object.key(), e.getMessage());
+                unmendedAt = System.nanoTime();
+            }
             LOG.debug("Will try {} again: {}", placement.object().key(), e.getMessage());
         }
     }

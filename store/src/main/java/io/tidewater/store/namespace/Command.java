@@ -22,6 +22,8 @@ public sealed interface Command {
     /** Refused if too few active nodes would remain. */
     record Drain(String node) implements Command {}
 
+    record CancelDrain(String node) implements Command {}
+
     /** Removes a draining node once no object depends on it. */
     record Forget(String node) implements Command {}
 

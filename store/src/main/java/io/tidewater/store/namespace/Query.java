@@ -1,4 +1,5 @@
 package io.tidewater.store.namespace;
+import java.util.Optional;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -44,7 +45,11 @@ public sealed interface Query {
      * @param moves copies that are waiting to be fetched or dropped
      * @param unreadable objects with no copy on a node that is up
      */
-    record Summary(long objects, long bytes, long moves, long unreadable, List<Load> nodes) {}
+    record Summary(long objects, long bytes, long moves, long unreadable, List<Load> nodes) {
+        public Optional<Load> load(String node) {
+            return nodes.stream().filter(load -> load.member().name().equals(node)).findAny();
+        }
+    }
 
     record Load(Member member, long copies) {}
 }

@@ -1,0 +1,202 @@
+package io.tidewater.consensus;
+
+import static io.tidewater.testkit.Eventually.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.testkit.TestNodes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Old, empty and damaged disks. */
+class RecoveryTest {
+    private static final long RARELY = 1L << 30;
+    private static final long OFTEN = 64 << 10;
+    /** Several election timeouts: ample for a forbidden leader to appear. */
+    private static final long WATCH_MILLIS = 3000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void twoWipedMembersWaitForTheOneThatHasTheLog() throws Exception {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            group.write(100);
+            until("there is a snapshot", () -> group.hasSnapshotAfter(2, 0));
+            group.awaitAgreement();
+            group.close();
+            TestNodes.wipe(group.disk(0));
+            TestNodes.wipe(group.disk(1));
+            group.start(0, 1);
+            assertNobodyLeads(group);
+            assertThat(group.replicas[0].status().problems().getFirst()).contains("store-3", "--accept-data-loss");
+            group.start(2);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void anOldDiskAndALaggardDoNotOutvoteTheOnlyCompleteLog() throws Exception {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(10);
+            group.awaitAgreement();
+            int leader = group.leader();
+            int restored = group.after(leader, 1);
+            int laggard = group.after(leader, 2);
+            group.stop(laggard);
+            TestNodes.copyDisk(group.disk(restored), directory.resolve("backup"));
+            group.write(10);
+            group.close();
+            TestNodes.copyDisk(directory.resolve("backup"), group.disk(restored));
+            group.start(restored, laggard);
+            assertNobodyLeads(group);
+            group.start(leader);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aMemberThatLostAcknowledgedEntriesCatchesUpInTheSameTerm() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(50);
+            group.awaitAgreement();
+            int wiped = group.after(group.leader(), 1);
+            group.stop(wiped);
+            TestNodes.wipe(group.disk(wiped));
+            group.start(wiped);
+            group.awaitAgreement();
+            group.stop(group.leader());
+            group.write(1); // Possible only if the wiped member votes and counts again.
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aMajorityVouchesForARestartedMemberWhileAnotherIsDown() throws IOException {
+        try (var group = new TestGroup(directory, 5, RARELY)) {
+            group.startAll();
+            group.write(20);
+            int leader = group.leader();
+            group.stop(group.after(leader, 1), group.after(leader, 2));
+            TestNodes.wipe(group.disk(group.after(leader, 1)));
+            group.start(group.after(leader, 1));
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void acceptingLossLetsAMajorityGoOnAndTheAbsentLogIsDiscarded() throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            group.write(10);
+            group.awaitAgreement();
+            int absent = group.leader();
+            int restored = group.after(absent, 1);
+            int laggard = group.after(absent, 2);
+            group.stop(laggard);
+            TestNodes.copyDisk(group.disk(restored), directory.resolve("backup"));
+            group.write(100);
+            until("the lost entries are in a snapshot", () -> group.hasSnapshotAfter(absent, 0));
+            group.close();
+            TestNodes.copyDisk(directory.resolve("backup"), group.disk(restored));
+            group.acknowledged.subList(10, 110).clear();
+
+            group.start(restored, true);
+            group.start(laggard);
+            group.write(5);
+            group.start(absent);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void damagedRecordsAndSnapshotsAreReplacedFromTheOthers() throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            group.write(100);
+            group.awaitAgreement();
+            until("there is a snapshot", () -> group.hasSnapshotAfter(1, 0));
+            group.close();
+            TestNodes.flipBit(group.files(0, "log_").getFirst(), 5000);
+            Files.writeString(group.files(1, "words").getFirst(), "damaged");
+            group.startAll();
+        }
+    }
+
+    @Test
+    void aLoneMemberCutsATornWriteButNotADamagedRecord() throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            group.write(10);
+            group.close();
+            Path log = group.files(0, "log_inprogress").getFirst();
+            byte[] bytes = Files.readAllBytes(log);
+            Arrays.fill(bytes, (bytes.length - 1) / 512 * 512, bytes.length, (byte) 0);
+            Files.write(log, bytes);
+            group.acknowledged.removeLast(); // As if the power had failed before the last sync.
+            group.startAll();
+            group.close();
+
+            TestNodes.flipBit(group.files(0, "log_").getFirst(), 5 * TestGroup.ENTRY_BYTES + 800);
+            assertThatThrownBy(() -> group.start(0)).hasMessageContainingAll("is damaged", "--accept-data-loss");
+            group.acknowledged.subList(5, 9).clear();
+            group.start(0, true);
+            group.awaitAgreement();
+        }
+    }
+
+    /** Each round keeps one current disk, and leaves the others intact, old or empty. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
+    void allMembersRestartAtOnceOnAMixOfDisks(long seed) throws IOException {
+        var random = new Random(seed);
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            for (int round = 0; round < 3; round++) {
+                group.write(1 + random.nextInt(150));
+                int current = group.leader();
+                group.close();
+                for (int member = 0; member < 3; member++) {
+                    Path backup = directory.resolve("backup-" + member);
+                    int fate = member == current ? 0 : random.nextInt(3);
+                    if (fate == 0) {
+                        TestNodes.copyDisk(group.disk(member), backup);
+                    } else if (fate == 1 && Files.exists(backup)) {
+                        TestNodes.copyDisk(backup, group.disk(member));
+                    } else {
+                        TestNodes.wipe(group.disk(member));
+                    }
+                }
+                group.startAll();
+            }
+        }
+    }
+
+    @Test
+    void theVotersCannotChange() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.start(0);
+            group.close();
+            var self = group.group.members().getFirst();
+            var alone = new GroupConfig(new Group(group.group.cluster(), List.of(self)), self, false, 1 << 20, RARELY);
+            assertThatThrownBy(() -> Replica.start(alone, new ListMachine())).hasMessageContaining("store.voters");
+        }
+    }
+
+    private static void assertNobodyLeads(TestGroup group) throws InterruptedException {
+        Thread.sleep(WATCH_MILLIS);
+        assertThat(group.running().mapToObj(member -> group.replicas[member].status()))
+                .allSatisfy(status -> assertThat(status.leader()).isNull());
+    }
+}
