@@ -1,6 +1,4 @@
 package io.tidewater.base;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import java.net.URI;
@@ -10,7 +8,9 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Asks nodes for their reports. */
 public final class AdminClient {
@@ -55,7 +55,8 @@ public final class AdminClient {
     private HttpClient http() {
         boolean encrypted = ClusterTls.isRequired(config);
         return CLIENTS.computeIfAbsent(encrypted ? config.id().toString() : "plain", _ -> {
-            var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE);
+            var client =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE);
             return (encrypted ? client.sslContext(ClusterTls.forClient(config).context()) : client).build();
         });
     }

@@ -1,5 +1,4 @@
 package io.tidewater.base;
-import org.jspecify.annotations.Nullable;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,6 +41,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.math.ec.custom.sec.SecP256R1Curve;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS among a cluster's nodes with no certificates to hand out. The key of the cluster's certificate authority is
@@ -70,7 +70,8 @@ public final class ClusterTls {
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
         String bare = unbracketed(host);
-        var name = new GeneralName(InetAddresses.isInetAddress(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
+        var name =
+                new GeneralName(InetAddresses.isInetAddress(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
         X509Certificate certificate = sign(draft(new X500Principal("CN=Tidewater node"), own.getPublic())
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name)));
 
@@ -94,7 +95,9 @@ public final class ClusterTls {
 
     /** The node's identity, or null while the whole cluster is on loopback. */
     public static @Nullable SSLContext ifRequired(NodeContext node) {
-        return isRequired(node.config()) ? forHost(node.config(), node.self().host()).context() : null;
+        return isRequired(node.config())
+                ? forHost(node.config(), node.self().host()).context()
+                : null;
     }
 
     /** Of the cluster's HTTP ports. */
@@ -154,7 +157,8 @@ public final class ClusterTls {
                 .mod(curve.getOrder().subtract(BigInteger.ONE))
                 .add(BigInteger.ONE);
         var point = new SecP256R1Curve()
-                .createPoint(curve.getGenerator().getAffineX(), curve.getGenerator().getAffineY())
+                .createPoint(
+                        curve.getGenerator().getAffineX(), curve.getGenerator().getAffineY())
                 .multiply(scalar)
                 .normalize();
         var publicPoint = new ECPoint(
@@ -194,7 +198,8 @@ public final class ClusterTls {
     private static boolean isLoopback(String host) {
         String bare = unbracketed(host);
         return bare.equals("localhost")
-                || (InetAddresses.isInetAddress(bare) && InetAddresses.forString(bare).isLoopbackAddress());
+                || (InetAddresses.isInetAddress(bare)
+                        && InetAddresses.forString(bare).isLoopbackAddress());
     }
 
     private static String unbracketed(String host) {

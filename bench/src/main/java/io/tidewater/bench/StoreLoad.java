@@ -31,7 +31,8 @@ public final class StoreLoad {
     /** @param perSecond over all threads; zero for as fast as they can */
     public record Lane(int threads, double perSecond) {}
 
-    public record Plan(Duration duration, int objectBytes, int rangeBytes, Lane puts, Lane gets, Lane misses, boolean keep) {}
+    public record Plan(
+            Duration duration, int objectBytes, int rangeBytes, Lane puts, Lane gets, Lane misses, boolean keep) {}
 
     public record Figures(double perSecond, double megabytesPerSecond, double p50Ms, double p99Ms, double maxMs) {}
 

@@ -1,16 +1,16 @@
 package io.tidewater.cli;
-import io.tidewater.cli.command.StoreCommand;
-import io.tidewater.cli.command.CertificateCommand;
 
 import io.tidewater.base.Units;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.command.BenchCommand;
+import io.tidewater.cli.command.CertificateCommand;
 import io.tidewater.cli.command.DemoCommand;
 import io.tidewater.cli.command.DownCommand;
 import io.tidewater.cli.command.EnvCommand;
 import io.tidewater.cli.command.NodeCommand;
 import io.tidewater.cli.command.StartCommand;
 import io.tidewater.cli.command.StatusCommand;
+import io.tidewater.cli.command.StoreCommand;
 import io.tidewater.cli.command.UpCommand;
 import io.tidewater.cli.command.UserCommand;
 import io.tidewater.cli.command.VerifyCommand;

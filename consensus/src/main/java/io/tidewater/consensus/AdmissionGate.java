@@ -1,9 +1,9 @@
 package io.tidewater.consensus;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -55,7 +55,10 @@ record AdmissionGate(String peerService, Admission admission) implements ServerI
             @Override
             @SuppressWarnings("unchecked") // The reply keeps its class.
             public void sendMessage(R reply) {
-                super.sendMessage(reply instanceof RequestVoteReplyProto vote ? (R) vote.toBuilder().clearLastEntry().build() : reply);
+                super.sendMessage(
+                        reply instanceof RequestVoteReplyProto vote
+                                ? (R) vote.toBuilder().clearLastEntry().build()
+                                : reply);
             }
         };
     }

@@ -1,9 +1,9 @@
 package io.tidewater.consensus;
-import java.util.stream.Collectors;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A set of nodes that vote together, each on its {@link NodeSpec#peerPort}. They all have the same role. */
 public record Group(ClusterConfig cluster, List<NodeSpec> members) {

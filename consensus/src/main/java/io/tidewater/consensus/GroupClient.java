@@ -1,6 +1,6 @@
 package io.tidewater.consensus;
-import io.tidewater.base.ClusterTls;
 
+import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,26 +1,26 @@
 package io.tidewater.consensus;
-import io.tidewater.base.ClusterTls;
-import java.io.UncheckedIOException;
-import javax.net.ssl.SSLException;
-import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 
 /** Connections to a group's members, apart from those of the log so that calls never queue behind entries. */
 final class PeerChannels implements AutoCloseable {

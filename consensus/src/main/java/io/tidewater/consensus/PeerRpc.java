@@ -20,7 +20,8 @@ enum PeerRpc {
 
     /** The group's name and roster are part of the service's, so another group on this port answers nothing. */
     static String service(Group group) {
-        return "tidewater." + RatisSettings.groupId(group.name() + "/" + group.roster()).getUuid();
+        return "tidewater."
+                + RatisSettings.groupId(group.name() + "/" + group.roster()).getUuid();
     }
 
     MethodDescriptor<byte[], byte[]> method(Group group) {

@@ -1,5 +1,4 @@
 package io.tidewater.consensus;
-import java.io.UncheckedIOException;
 
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Role;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

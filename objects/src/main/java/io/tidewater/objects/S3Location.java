@@ -1,7 +1,7 @@
 package io.tidewater.objects;
-import io.tidewater.base.ClusterTls;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;

@@ -1,14 +1,13 @@
 package io.tidewater.objects;
-import io.tidewater.base.ClusterTls;
-import javax.net.ssl.TrustManager;
-import io.tidewater.base.Role;
-import io.tidewater.base.Settings;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -56,8 +56,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     /** Uses the cluster's keys if it has any, and otherwise the usual AWS settings. */
     public static S3ObjectStore open(ClusterConfig config) {
-        boolean builtIn = config.get(Settings.STORE_ENDPOINT).isEmpty() && !config.nodes(Role.STORE).isEmpty();
-        TrustManager trust = builtIn && ClusterTls.isRequired(config) ? ClusterTls.forClient(config).trustManager() : null;
+        boolean builtIn = config.get(Settings.STORE_ENDPOINT).isEmpty()
+                && !config.nodes(Role.STORE).isEmpty();
+        TrustManager trust = builtIn && ClusterTls.isRequired(config)
+                ? ClusterTls.forClient(config).trustManager()
+                : null;
         return new S3ObjectStore(S3Location.of(config), credentials(config), trust);
     }
 

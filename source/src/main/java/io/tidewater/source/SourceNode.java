@@ -1,5 +1,4 @@
 package io.tidewater.source;
-import io.tidewater.base.Tls;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
@@ -9,6 +8,7 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
+import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
 import io.tidewater.consensus.GroupConfig;
 import io.tidewater.consensus.Leadership;
@@ -90,7 +90,8 @@ public final class SourceNode implements Node {
 
     private void open() throws IOException {
         server = PgServer.start(
-                ServerOptions.on(context.self().host(), context.self().port()).withTls(Tls.forUsers(context)), new Sessions());
+                ServerOptions.on(context.self().host(), context.self().port()).withTls(Tls.forUsers(context)),
+                new Sessions());
         long snapshotEveryBytes = Math.clamp(bounds.maxBacklogBytes() / 8, MIB, 256 * MIB);
         member = io.tidewater.consensus.Replica.start(
                 GroupConfig.of(

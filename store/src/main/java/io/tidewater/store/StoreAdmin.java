@@ -65,7 +65,9 @@ public final class StoreAdmin implements AutoCloseable {
         }
         while (true) {
             Query.Summary summary = summary();
-            if (summary.load(node).filter(load -> load.member().state() != Member.State.DRAINING).isPresent()) {
+            if (summary.load(node)
+                    .filter(load -> load.member().state() != Member.State.DRAINING)
+                    .isPresent()) {
                 throw new UserError("Draining %s was cancelled.".formatted(node));
             }
             boolean empty = summary.load(node).map(load -> load.copies() == 0).orElse(true);

@@ -67,7 +67,8 @@ class S3ProtocolTest {
                 client.putObject(
                         put -> put.bucket(BUCKET).key("chunked").checksumAlgorithm(checksum),
                         RequestBody.fromBytes(bytes));
-                assertThat(client.getObjectAsBytes(get -> get.bucket(BUCKET).key("chunked")).asByteArray())
+                assertThat(client.getObjectAsBytes(get -> get.bucket(BUCKET).key("chunked"))
+                                .asByteArray())
                         .isEqualTo(bytes);
             }
         }
@@ -82,15 +83,20 @@ class S3ProtocolTest {
         var head = s3.headObject(request -> request.bucket(BUCKET).key("digits"));
         assertThat(List.of(head.contentLength(), head.eTag())).containsExactly(10L, etag);
         assertRefused(416, "InvalidRange", () -> read("digits", "bytes=10-"));
-        assertRefused(404, "NoSuchKey", () -> s3.headObject(request -> request.bucket(BUCKET).key("none")));
+        assertRefused(
+                404,
+                "NoSuchKey",
+                () -> s3.headObject(request -> request.bucket(BUCKET).key("none")));
     }
 
     @Test
     void keysAreNeverPaths() {
-        for (String key : List.of("../../etc/x", "a//b/./c/", "semi;colon", "back\\slash", "100%", "line\nbreak", "🌊")) {
+        for (String key :
+                List.of("../../etc/x", "a//b/./c/", "semi;colon", "back\\slash", "100%", "line\nbreak", "🌊")) {
             put("odd/" + key, key);
             assertThat(read("odd/" + key, null)).isEqualTo(key);
-            assertThat(s3.listObjectsV2(list -> list.bucket(BUCKET).prefix("odd/" + key)).contents())
+            assertThat(s3.listObjectsV2(list -> list.bucket(BUCKET).prefix("odd/" + key))
+                            .contents())
                     .extracting(S3Object::key)
                     .containsExactly("odd/" + key);
         }
@@ -100,13 +106,16 @@ class S3ProtocolTest {
     @Test
     void rollsUpCommonPrefixesAcrossPagesInByteOrder() {
         Stream.of("a", "b/1", "b/2", "b/🌊", "c", "d/1/2", "\uFF21", "🌊").forEach(key -> put("tree/" + key, ""));
-        assertThat(s3
-                        .listObjectsV2Paginator(
-                                list -> list.bucket(BUCKET).prefix("tree/").delimiter("/").maxKeys(1))
-                        .stream()
-                        .flatMap(page -> Stream.concat(
-                                page.contents().stream().map(S3Object::key),
-                                page.commonPrefixes().stream().map(CommonPrefix::prefix))))
+        assertThat(
+                        s3
+                                .listObjectsV2Paginator(list -> list.bucket(BUCKET)
+                                        .prefix("tree/")
+                                        .delimiter("/")
+                                        .maxKeys(1))
+                                .stream()
+                                .flatMap(page -> Stream.concat(
+                                        page.contents().stream().map(S3Object::key),
+                                        page.commonPrefixes().stream().map(CommonPrefix::prefix))))
                 .containsExactly("tree/a", "tree/b/", "tree/c", "tree/d/", "tree/\uFF21", "tree/🌊");
     }
 
@@ -114,13 +123,30 @@ class S3ProtocolTest {
     void refusesWhatItCannotHonour() {
         put("kept", "old");
         RequestBody body = RequestBody.fromString("new");
-        assertRefused(400, "BadDigest", () -> s3.putObject(put -> put.bucket(BUCKET).key("kept").checksumCRC32("AAAAAA=="), body));
-        assertRefused(501, "NotImplemented", () -> s3.putObject(put -> put.bucket(BUCKET).key("kept").ifMatch("x"), body));
-        assertRefused(501, "NotImplemented", () -> s3.uploadPart(
-                part -> part.bucket(BUCKET).key("kept").uploadId("1").partNumber(1), body));
-        assertRefused(501, "NotImplemented", () -> s3.copyObject(copy ->
-                copy.sourceBucket(BUCKET).sourceKey("a").destinationBucket(BUCKET).destinationKey("kept")));
-        assertRefused(404, "NoSuchBucket", () -> s3.getObject(get -> get.bucket("other").key("kept")));
+        assertRefused(
+                400,
+                "BadDigest",
+                () -> s3.putObject(put -> put.bucket(BUCKET).key("kept").checksumCRC32("AAAAAA=="), body));
+        assertRefused(
+                501,
+                "NotImplemented",
+                () -> s3.putObject(put -> put.bucket(BUCKET).key("kept").ifMatch("x"), body));
+        assertRefused(
+                501,
+                "NotImplemented",
+                () -> s3.uploadPart(
+                        part -> part.bucket(BUCKET).key("kept").uploadId("1").partNumber(1), body));
+        assertRefused(
+                501,
+                "NotImplemented",
+                () -> s3.copyObject(copy -> copy.sourceBucket(BUCKET)
+                        .sourceKey("a")
+                        .destinationBucket(BUCKET)
+                        .destinationKey("kept")));
+        assertRefused(
+                404,
+                "NoSuchBucket",
+                () -> s3.getObject(get -> get.bucket("other").key("kept")));
         assertThat(read("kept", null)).isEqualTo("old");
     }
 
@@ -129,20 +155,35 @@ class S3ProtocolTest {
         put("guarded", "text");
         try (S3Client reader = client(plain, Secret.STORE_READER_ACCESS_KEY, Secret.STORE_READER_SECRET_KEY);
                 S3Client forger = client(plain, Secret.STORE_ACCESS_KEY, Secret.STORE_READER_SECRET_KEY)) {
-            assertRefused(403, "AccessDenied", () -> reader.deleteObject(delete -> delete.bucket(BUCKET).key("guarded")));
-            assertRefused(403, "AccessDenied", () -> reader.putObject(put -> put.bucket(BUCKET).key("guarded"), RequestBody.empty()));
-            assertRefused(403, "SignatureDoesNotMatch", () -> forger.getObject(get -> get.bucket(BUCKET).key("guarded")));
-            assertThat(reader.getObjectAsBytes(get -> get.bucket(BUCKET).key("guarded")).asUtf8String())
+            assertRefused(
+                    403,
+                    "AccessDenied",
+                    () -> reader.deleteObject(delete -> delete.bucket(BUCKET).key("guarded")));
+            assertRefused(
+                    403,
+                    "AccessDenied",
+                    () -> reader.putObject(put -> put.bucket(BUCKET).key("guarded"), RequestBody.empty()));
+            assertRefused(
+                    403,
+                    "SignatureDoesNotMatch",
+                    () -> forger.getObject(get -> get.bucket(BUCKET).key("guarded")));
+            assertThat(reader.getObjectAsBytes(get -> get.bucket(BUCKET).key("guarded"))
+                            .asUtf8String())
                     .isEqualTo("text");
         }
-        assertThat(status("http://127.0.0.1:%d/tidewater/guarded".formatted(plain.spec(0).port()))).isEqualTo(403);
-        assertThat(status("http://127.0.0.1:%d/blob".formatted(plain.spec(0).extraPort()))).isEqualTo(403);
+        assertThat(status("http://127.0.0.1:%d/tidewater/guarded"
+                        .formatted(plain.spec(0).port())))
+                .isEqualTo(403);
+        assertThat(status("http://127.0.0.1:%d/blob".formatted(plain.spec(0).extraPort())))
+                .isEqualTo(403);
     }
 
     @Test
     void bothPortsOfAnEncryptedStoreSpeakOnlyTls() {
         for (int port : List.of(encrypted.spec(0).port(), encrypted.spec(0).extraPort())) {
-            assertThatThrownBy(() -> status("https://127.0.0.1:" + port)).isInstanceOf(SSLException.class).hasMessageContaining("PKIX");
+            assertThatThrownBy(() -> status("https://127.0.0.1:" + port))
+                    .isInstanceOf(SSLException.class)
+                    .hasMessageContaining("PKIX");
         }
         try (var own = encrypted.client()) {
             assertThat(own.get("absent")).isEmpty();
@@ -154,11 +195,13 @@ class S3ProtocolTest {
     }
 
     private static String put(String key, String text) {
-        return s3.putObject(put -> put.bucket(BUCKET).key(key), RequestBody.fromString(text)).eTag();
+        return s3.putObject(put -> put.bucket(BUCKET).key(key), RequestBody.fromString(text))
+                .eTag();
     }
 
     private static String read(String key, String range) {
-        return s3.getObjectAsBytes(get -> get.bucket(BUCKET).key(key).range(range)).asString(UTF_8);
+        return s3.getObjectAsBytes(get -> get.bucket(BUCKET).key(key).range(range))
+                .asString(UTF_8);
     }
 
     private static void assertRefused(int status, String code, ThrowingCallable request) {

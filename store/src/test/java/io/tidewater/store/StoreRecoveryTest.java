@@ -46,7 +46,8 @@ class StoreRecoveryTest {
                 store.stop(node);
                 TestNodes.wipe(store.spec(node).dataDir());
                 if (node == 2) {
-                    TestNodes.copyDisk(directory.resolve("backup"), store.spec(node).dataDir());
+                    TestNodes.copyDisk(
+                            directory.resolve("backup"), store.spec(node).dataDir());
                 }
                 store.start(node);
             }
@@ -86,7 +87,9 @@ class StoreRecoveryTest {
             }
             store.startAll();
             assertThatThrownBy(() -> client.get("0")).isInstanceOf(StoreException.class);
-            until("the loss is reported", () -> store.running.get(0).report().problems().toString().contains("damaged"));
+            until(
+                    "the loss is reported",
+                    () -> store.running.get(0).report().problems().toString().contains("damaged"));
         }
     }
 
@@ -142,10 +145,15 @@ class StoreRecoveryTest {
             store.awaitCopies(2);
             store.stop(2);
             Path orphan = store.blobs(2).getFirst();
-            orphan = Files.copy(orphan, orphan.resolveSibling(orphan.getFileName().toString().replaceFirst("^\\w{8}", "00000000")));
+            orphan = Files.copy(
+                    orphan,
+                    orphan.resolveSibling(orphan.getFileName().toString().replaceFirst("^\\w{8}", "00000000")));
             until("the delete goes through", () -> succeeds(() -> client.delete("1")));
             store.start(2);
-            assertThat(store.blobs(2)).as("an upload that may yet commit stays").hasSize(2).contains(orphan);
+            assertThat(store.blobs(2))
+                    .as("an upload that may yet commit stays")
+                    .hasSize(2)
+                    .contains(orphan);
 
             store.stop(2);
             namespace.submit(new Command.StartGeneration(100));
@@ -164,7 +172,8 @@ class StoreRecoveryTest {
             for (int node = 0; node < 2; node++) {
                 put(client, 2 + node, 3 + node); // Works while one disk is full.
                 store.stop(node);
-                store.running.put(node, StoreNode.start(new NodeContext(full, store.spec(node), false, Environment.SYSTEM)));
+                store.running.put(
+                        node, StoreNode.start(new NodeContext(full, store.spec(node), false, Environment.SYSTEM)));
                 store.start();
             }
             assertThat(client.create("more", new byte[1])).isInstanceOf(CreateResult.Unknown.class);
@@ -205,16 +214,20 @@ class StoreRecoveryTest {
     }
 
     private static void put(ObjectStore client, int from, int to) {
-        IntStream.range(from, to).forEach(object -> until(
-                "an object is stored",
-                () -> !(client.create(Integer.toString(object), bytes(object)) instanceof CreateResult.Unknown)));
+        IntStream.range(from, to)
+                .forEach(object -> until(
+                        "an object is stored",
+                        () -> !(client.create(Integer.toString(object), bytes(object))
+                                instanceof CreateResult.Unknown)));
     }
 
     /** A read may fail while nodes are down, but an answer must be right. */
     private static void assertHolds(ObjectStore client, int objects) {
-        IntStream.range(0, objects).forEach(object -> until(
-                "an object is read",
-                () -> succeeds(() -> assertThat(client.get(Integer.toString(object))).contains(bytes(object)))));
+        IntStream.range(0, objects)
+                .forEach(object -> until(
+                        "an object is read",
+                        () -> succeeds(() ->
+                                assertThat(client.get(Integer.toString(object))).contains(bytes(object)))));
     }
 
     private static boolean succeeds(Runnable request) {

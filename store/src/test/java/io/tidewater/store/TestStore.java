@@ -1,28 +1,28 @@
 package io.tidewater.store;
-import java.util.List;
-import java.util.ArrayList;
-import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import io.tidewater.base.Gauges;
 
 import static io.tidewater.testkit.Eventually.until;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.testkit.TestNodes;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Store nodes in this process, on real sockets and disks, without the injected delay. */
 final class TestStore implements AutoCloseable {
@@ -84,7 +84,10 @@ final class TestStore implements AutoCloseable {
                 "there are three copies of each object",
                 () -> objects() == objects
                         && gauge("store_copies_to_move") == 0
-                        && running.keySet().stream().mapToInt(node -> blobs(node).size()).sum() == 3 * objects);
+                        && running.keySet().stream()
+                                        .mapToInt(node -> blobs(node).size())
+                                        .sum()
+                                == 3 * objects);
     }
 
     boolean allCopiesEqual(byte[] expected) {

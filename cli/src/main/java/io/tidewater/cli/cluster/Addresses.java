@@ -1,10 +1,10 @@
 package io.tidewater.cli.cluster;
-import io.tidewater.base.ClusterTls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;

@@ -15,7 +15,10 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = "Loads the store alone, checks its answers, and prints throughput and stalls as JSON.",
         showDefaultValues = true,
-        footer = {"%nExample, at Kestrel's peak:", "  tidewater store bench --put-rate 12 --get-rate 300 --miss-rate 500"})
+        footer = {
+            "%nExample, at Kestrel's peak:",
+            "  tidewater store bench --put-rate 12 --get-rate 300 --miss-rate 500"
+        })
 final class StoreBenchCommand implements Callable<Integer> {
     private static final int MAX_OBJECT_KB = 256 << 10;
 

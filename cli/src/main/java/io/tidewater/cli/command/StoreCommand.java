@@ -17,7 +17,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "store",
         description = "Lists, adds and drains the nodes of the built-in store, while it serves.",
-        subcommands = {StoreCommand.Nodes.class, StoreCommand.Add.class, StoreCommand.Drain.class, StoreBenchCommand.class},
+        subcommands = {
+            StoreCommand.Nodes.class,
+            StoreCommand.Add.class,
+            StoreCommand.Drain.class,
+            StoreBenchCommand.class
+        },
         footer = {"%nExample:", "  tidewater store add && tidewater store drain store-4"})
 public final class StoreCommand {
     @Command(name = "nodes", description = "Shows each store node's state and copies, and the work that is left.")
@@ -87,7 +92,8 @@ public final class StoreCommand {
                         System.err.printf("Draining. %,d copies are left to move.%n", summary.moves());
                     }
                 });
-                System.out.println(admin.isVoter(name) ? name + " holds no copies. Keep it running: it votes." : remove());
+                System.out.println(
+                        admin.isVoter(name) ? name + " holds no copies. Keep it running: it votes." : remove());
             }
         }
 

@@ -1,5 +1,4 @@
 package io.tidewater.cli.node;
-import io.tidewater.base.ClusterTls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;

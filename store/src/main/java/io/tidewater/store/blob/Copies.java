@@ -100,7 +100,8 @@ public final class Copies {
         }
     }
 
-    private ByteBuffer readPiece(StoredObject object, @Nullable BlobReader local, long from, long to) throws IOException {
+    private ByteBuffer readPiece(StoredObject object, @Nullable BlobReader local, long from, long to)
+            throws IOException {
         ByteBuffer piece = local == null ? null : readLocal(object, local, from, to);
         return piece != null ? piece : readRemote(object, from, Math.min(to, from + REMOTE_PIECE_BYTES));
     }

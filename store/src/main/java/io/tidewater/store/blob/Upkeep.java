@@ -1,22 +1,22 @@
 package io.tidewater.store.blob;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.store.namespace.StoredObject;
 
 import com.google.common.collect.Lists;
 import io.tidewater.store.namespace.BlobId;
 import io.tidewater.store.namespace.NamespaceClient;
 import io.tidewater.store.namespace.Placement;
 import io.tidewater.store.namespace.Query;
+import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +71,9 @@ public final class Upkeep {
 
     /** A damaged copy is tried again at every step, so one that was not mentioned lately has been mended. */
     public Optional<String> problem() {
-        return Optional.ofNullable(unmended).filter(_ -> System.nanoTime() - unmendedAt < PERIOD.multipliedBy(10).toNanos());
+        return Optional.ofNullable(unmended)
+                .filter(_ ->
+                        System.nanoTime() - unmendedAt < PERIOD.multipliedBy(10).toNanos());
     }
 
     public long repairs() {
@@ -167,7 +169,8 @@ public final class Upkeep {
             StoredObject object = placement.object();
             if (object.holders().contains(self) && !disk.vouchFor(Blob.of(object))) {
                 disk.suspect(object.blob());
-                unmended = "Its copy of %s is damaged, and cannot be mended yet. %s".formatted(object.key(), e.getMessage());
+                unmended = "Its copy of %s is damaged, and cannot be mended yet. %s"
+                        .formatted(object.key(), e.getMessage());
                 unmendedAt = System.nanoTime();
             }
             LOG.debug("Will try {} again: {}", placement.object().key(), e.getMessage());

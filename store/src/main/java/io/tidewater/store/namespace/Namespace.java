@@ -64,7 +64,8 @@ final class Namespace {
             case Command.MarkAbsent(String node) ->
                 is(node, State.ACTIVE) ? setState(node, State.ABSENT) : Outcome.of(false);
             case Command.Drain(String node) -> canSpare(node) ? setState(node, State.DRAINING) : Outcome.of(false);
-            case Command.CancelDrain(String node) -> is(node, State.DRAINING) ? setState(node, State.ACTIVE) : Outcome.of(false);
+            case Command.CancelDrain(String node) ->
+                is(node, State.DRAINING) ? setState(node, State.ACTIVE) : Outcome.of(false);
             case Command.Forget(String node) -> Outcome.of(forget(node));
             case Command.StartGeneration(long generation) -> Outcome.of(startGeneration(generation));
         };

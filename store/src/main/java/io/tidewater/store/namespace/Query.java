@@ -1,8 +1,8 @@
 package io.tidewater.store.namespace;
-import java.util.Optional;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable read of the namespace. */
@@ -47,7 +47,9 @@ public sealed interface Query {
      */
     record Summary(long objects, long bytes, long moves, long unreadable, List<Load> nodes) {
         public Optional<Load> load(String node) {
-            return nodes.stream().filter(load -> load.member().name().equals(node)).findAny();
+            return nodes.stream()
+                    .filter(load -> load.member().name().equals(node))
+                    .findAny();
         }
     }
 

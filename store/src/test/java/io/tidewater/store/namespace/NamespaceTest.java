@@ -78,7 +78,10 @@ class NamespaceTest {
             BlobId blob = upload("").blob();
             List<String> homes = namespace.membership().homes(blob);
             homes.forEach(node -> copies[Integer.parseInt(node.substring("store-".length())) - 1]++);
-            assertThat(before.homes(blob)).containsAll(homes.stream().filter(node -> !node.equals("store-24")).toList());
+            assertThat(before.homes(blob))
+                    .containsAll(homes.stream()
+                            .filter(node -> !node.equals("store-24"))
+                            .toList());
         }
         assertThat(IntStream.of(copies)).allMatch(count -> Math.abs(count - 3000) < 200);
     }

@@ -32,8 +32,28 @@ class RequestFuzzTest {
     private static final int CASES = Integer.getInteger("fuzz.cases", 10_000);
     private static final Clock CLOCK = Clock.fixed(Instant.parse("2027-01-01T00:00:00Z"), ZoneOffset.UTC);
     private static final List<String> SPLICES = List.of(
-            "%", "%0", "%ff", "%00", "%C0%80", "%ED%A0%80", "\r\n", "\n", ";", ",", "=", "&", "/", ":", " ", "-", "-1", "0",
-            "ffffffffffff", "99999999999999999999999", "\u00ff", "x".repeat(3000));
+            "%",
+            "%0",
+            "%ff",
+            "%00",
+            "%C0%80",
+            "%ED%A0%80",
+            "\r\n",
+            "\n",
+            ";",
+            ",",
+            "=",
+            "&",
+            "/",
+            ":",
+            " ",
+            "-",
+            "-1",
+            "0",
+            "ffffffffffff",
+            "99999999999999999999999",
+            "\u00ff",
+            "x".repeat(3000));
 
     private final Signatures signatures =
             new Signatures(Map.of("access", new Signatures.Credential("secret", true)), CLOCK);
@@ -70,11 +90,17 @@ class RequestFuzzTest {
             int size = random.nextInt(200);
             try {
                 ByteRange.parse(mutate(random.nextBoolean() ? "bytes=10-99" : "bytes=-15", random), size)
-                        .ifPresent(range -> assertThat(List.of(0L, range.from(), range.to() - 1, size - 1L)).isSorted());
-                String query = mutate("list-type=2&prefix=a%2F&max-keys=10&continuation-token=a%252Fb&encoding-type=url", random);
+                        .ifPresent(range -> assertThat(List.of(0L, range.from(), range.to() - 1, size - 1L))
+                                .isSorted());
+                String query = mutate(
+                        "list-type=2&prefix=a%2F&max-keys=10&continuation-token=a%252Fb&encoding-type=url", random);
                 ListObjects list = ListObjects.parse(S3Request.parse("GET", "/bucket", query, HttpFields.EMPTY));
                 assertThat(list.query().limit()).isBetween(0, 1000);
-                assertThat(list.reply(new Query.Listing(List.of(), List.of(list.query().prefix()), list.query().after())).finish())
+                assertThat(list.reply(new Query.Listing(
+                                        List.of(),
+                                        List.of(list.query().prefix()),
+                                        list.query().after()))
+                                .finish())
                         .isNotEmpty();
             } catch (S3Error e) {
                 assertThat(e.code.status).isBetween(400, 499);
@@ -86,19 +112,22 @@ class RequestFuzzTest {
     private static List<String> signedPut(byte[] bytes, Random random) throws IOException {
         boolean chunked = random.nextInt(4) > 0;
         boolean withChecksum = random.nextBoolean();
-        var signed = AwsV4HttpSigner.create().sign(request -> request.identity(AwsCredentialsIdentity.create("access", "secret"))
-                .request(SdkHttpRequest.builder()
-                        .method(SdkHttpMethod.PUT)
-                        .uri(URI.create("http://127.0.0.1:1/bucket/a%20%C3%A4?x-id=PutObject"))
-                        .putHeader("Content-Length", Integer.toString(bytes.length))
-                        .build())
-                .payload(ContentStreamProvider.fromByteArray(bytes))
-                .putProperty(HttpSigner.SIGNING_CLOCK, CLOCK)
-                .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")
-                .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                .putProperty(AwsV4HttpSigner.CHUNK_ENCODING_ENABLED, chunked)
-                .putProperty(AwsV4HttpSigner.CHECKSUM_ALGORITHM, withChecksum ? DefaultChecksumAlgorithm.CRC32 : null));
+        var signed = AwsV4HttpSigner.create()
+                .sign(request -> request.identity(AwsCredentialsIdentity.create("access", "secret"))
+                        .request(SdkHttpRequest.builder()
+                                .method(SdkHttpMethod.PUT)
+                                .uri(URI.create("http://127.0.0.1:1/bucket/a%20%C3%A4?x-id=PutObject"))
+                                .putHeader("Content-Length", Integer.toString(bytes.length))
+                                .build())
+                        .payload(ContentStreamProvider.fromByteArray(bytes))
+                        .putProperty(HttpSigner.SIGNING_CLOCK, CLOCK)
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.CHUNK_ENCODING_ENABLED, chunked)
+                        .putProperty(
+                                AwsV4HttpSigner.CHECKSUM_ALGORITHM,
+                                withChecksum ? DefaultChecksumAlgorithm.CRC32 : null));
         String body = new String(signed.payload().orElseThrow().newStream().readAllBytes(), ISO_8859_1);
         List<String> parts = new ArrayList<>(List.of(signed.request().encodedPath(), "x-id=PutObject", body));
         signed.request().forEachHeader((name, values) -> parts.addAll(List.of(name, values.getFirst())));
