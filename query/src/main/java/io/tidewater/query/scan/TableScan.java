@@ -44,8 +44,6 @@ final class TableScan implements Scan {
     private final List<Column> output;
     private final Storage storage;
     private final Cancellation cancellation;
-    private final long files;
-    private final long rows;
     private Predicate filter;
     private List<Part> parts;
     private @Nullable List<Hit> found;
@@ -58,18 +56,7 @@ final class TableScan implements Scan {
         this.cancellation = cancellation;
         output = request.columnIds().stream().map(this::column).toList();
         filter = Predicate.All.of(Stream.of(Predicate.of(request.filter(), this::column)));
-        parts = new ArrayList<>();
-        long fileCount = 0;
-        long rowCount = 0;
-        for (Part part : view.parts()) {
-            fileCount++;
-            rowCount += part.rows();
-            if (filter.verdict(part) != Verdict.NONE) {
-                parts.add(part);
-            }
-        }
-        files = fileCount;
-        rows = rowCount;
+        parts = view.parts(rows -> filter.verdict(rows) != Verdict.NONE);
     }
 
     ScanRequest request() {
@@ -183,7 +170,9 @@ final class TableScan implements Scan {
     @Override
     public ScanCounts counts() {
         Search search = lastSearch;
+        long files = view.fileCount();
         int pendingFiles = view.pending().size();
+        long rows = view.rowCount();
         if (search != null) {
             return search.counts(files, pendingFiles, rows);
         }

@@ -8,6 +8,7 @@ import io.tidewater.query.scan.Scan;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.view.LocalSegments;
 import io.tidewater.query.view.Part;
+import io.tidewater.query.view.PartTree;
 import io.tidewater.query.view.TableCache;
 import io.tidewater.query.view.TableView;
 import io.tidewater.query.view.Usage;
@@ -156,7 +157,7 @@ final class MirrorSnapshot implements Snapshot {
         TableCache cache = caches.of(tableId);
         TableSchema schema = schemas.table(tableId);
         TableState table = version.tables().get(tableId);
-        List<Part> targets = table == null ? List.of() : cache.targetParts(table.files());
+        PartTree targets = table == null ? PartTree.EMPTY : cache.targetParts(table.files());
         List<Part.Pending> pending = new ArrayList<>();
         for (Span span : spans) {
             boolean whole = span.end().position() <= position();
@@ -180,7 +181,7 @@ final class MirrorSnapshot implements Snapshot {
                                             position(),
                                             caches.storage().memory()));
                 } else {
-                    targets = List.of();
+                    targets = PartTree.EMPTY;
                     pending.clear();
                 }
             }
@@ -191,13 +192,14 @@ final class MirrorSnapshot implements Snapshot {
     private TableView makeFeed(int tableId) {
         TableCache cache = caches.of(tableId);
         TableState table = version.tables().get(tableId);
-        List<Part> parts = new ArrayList<>(table == null ? List.of() : cache.feedParts(table.feed()));
+        PartTree applied = table == null ? PartTree.EMPTY : cache.feedParts(table.feed());
+        List<Part> parts = new ArrayList<>();
         for (Span span : spans) {
             steps(span, tableId).forEach(step -> parts.add(cache.feedPart(step)));
         }
         // Reading history says nothing about what the table's own scans need.
         var usage = new Usage(caches.storage().environment());
-        return new TableView(schemas.table(tableId), usage, batch, batch, parts, List.of());
+        return new TableView(schemas.table(tableId), usage, batch, batch, applied, parts);
     }
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */

@@ -43,7 +43,7 @@ final class Preparation {
                 Lists.transform(
                         views,
                         view -> view.pending().stream()
-                                .filter(part -> part.through() > after)
+                                .filter(part -> part instanceof Part.Pending pending && pending.through() > after)
                                 .map(Part.class::cast)
                                 .toList()));
         mask(warmer, history, Math.max(after + 1, history.servedBatch()));
@@ -65,7 +65,7 @@ final class Preparation {
             Set<CachedFile> known = Sets.newIdentityHashSet();
             before.view(tableId).parts().forEach(part -> known.add(part.file()));
             views.add(after.view(tableId));
-            added.add(Lists.newArrayList(after.view(tableId).parts()).reversed().stream()
+            added.add(after.view(tableId).parts().reversed().stream()
                     .filter(part -> !known.contains(part.file()))
                     .toList());
         }

@@ -26,6 +26,11 @@ public final class Group implements Statistics {
     }
 
     @Override
+    public long recency() {
+        return part.recency();
+    }
+
+    @Override
     public int rows() {
         return cached.layout().rows();
     }

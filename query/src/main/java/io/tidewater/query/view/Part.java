@@ -1,5 +1,6 @@
 package io.tidewater.query.view;
 
+import com.google.common.collect.Lists;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** A file in the role that it has in a view. */
 public sealed interface Part extends Statistics {
     CachedFile file();
-
-    /** About the position of its newest row. It guides warming, and never decides an answer. */
-    long recency();
 
     /** The column to ask the file for. */
     default Column resolve(Column column) {
@@ -39,7 +37,7 @@ public sealed interface Part extends Statistics {
 
     /** May read the file's index. */
     default List<Group> groups() {
-        return file().groups().stream().map(group -> new Group(this, group)).toList();
+        return Lists.transform(file().groups(), group -> new Group(this, group));
     }
 
     record Target(CachedFile file, Deletes deletes, DeleteVectors vectors, long recency) implements Part {

@@ -10,5 +10,8 @@ public interface Statistics {
 
     int rows();
 
+    /** About the position of the newest row. It guides warming, and never decides an answer. */
+    long recency();
+
     ColumnStats stats(Column column);
 }

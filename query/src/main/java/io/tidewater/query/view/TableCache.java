@@ -11,6 +11,7 @@ import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,11 @@ public final class TableCache {
     private static final long IN_USE_NANOS = Duration.ofMinutes(10).toNanos();
 
     private static final long FEED_IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** Files of inserts keep their key ranges tight only if those of rewrites are kept apart. */
+    private static final Comparator<TargetFile> ALIKE_TOGETHER = Comparator.comparing(
+                    (TargetFile target) -> target.lineage().kind())
+            .thenComparingLong(target -> target.lineage().lastPosition());
 
     private record Place(String object, long offset) {}
 
@@ -39,12 +45,12 @@ public final class TableCache {
         /** The version that live serves, the one being warmed, and the newest. */
         private static final int KEPT = 3;
 
-        private record Made(Object source, List<Part> parts) {}
+        private record Made(Object source, PartTree parts) {}
 
         private final List<Made> made = new ArrayList<>();
 
         @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost as much as making the parts.
-        List<Part> get(Object source, Supplier<List<Part>> maker) {
+        PartTree get(Object source, Supplier<List<Part>> maker) {
             for (Made earlier : made) {
                 if (earlier.source == source) {
                     return earlier.parts;
@@ -53,12 +59,12 @@ public final class TableCache {
             if (made.size() == KEPT) {
                 made.removeFirst();
             }
-            made.add(new Made(source, maker.get()));
+            made.add(new Made(source, PartTree.of(maker.get())));
             return made.getLast().parts;
         }
 
         List<Part> newest() {
-            return made.isEmpty() ? List.of() : made.getLast().parts;
+            return made.isEmpty() ? List.of() : made.getLast().parts.matching(_ -> true);
         }
     }
 
@@ -90,10 +96,11 @@ public final class TableCache {
         return storage.environment().nanoTime() - usedNanos < IN_USE_NANOS;
     }
 
-    public synchronized List<Part> targetParts(Map<Long, TargetFile> targetFiles) {
+    public synchronized PartTree targetParts(Map<Long, TargetFile> targetFiles) {
         return targets.get(
                 targetFiles,
                 () -> targetFiles.values().stream()
+                        .sorted(ALIKE_TOGETHER)
                         .<Part>map(target -> new Part.Target(
                                 file(target.file()),
                                 target.deletes(),
@@ -102,7 +109,7 @@ public final class TableCache {
                         .toList());
     }
 
-    public synchronized List<Part> feedParts(Feed feed) {
+    public synchronized PartTree feedParts(Feed feed) {
         feedUsedNanos = storage.environment().nanoTime();
         return feeds.get(feed, () -> feed.steps().map(this::feedPart).toList());
     }

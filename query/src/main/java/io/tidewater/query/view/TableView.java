@@ -1,6 +1,5 @@
 package io.tidewater.query.view;
 
-import com.google.common.collect.Iterables;
 import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
@@ -13,6 +12,7 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +30,13 @@ public final class TableView {
     private final Usage usage;
     private final long batch;
     private final long appliedBatch;
-    private final List<? extends Part> settled;
-    private final List<Part.Pending> pending;
+    private final PartTree settled;
+    private final List<? extends Part> pending;
     private final List<Part.Pending> rewrites;
 
     /**
      * @param batch the last slot of the metalog that it holds
-     * @param settled the target files as of {@code appliedBatch}, or the parts of a feed
+     * @param settled the target files as of {@code appliedBatch}, or the applied part of a feed
      * @param pending the segments since then, or since the last truncation, in order
      */
     public TableView(
@@ -44,8 +44,8 @@ public final class TableView {
             Usage usage,
             long batch,
             long appliedBatch,
-            List<? extends Part> settled,
-            List<Part.Pending> pending) {
+            PartTree settled,
+            List<? extends Part> pending) {
         this.schema = schema;
         this.usage = usage;
         this.batch = batch;
@@ -53,6 +53,8 @@ public final class TableView {
         this.settled = settled;
         this.pending = pending;
         rewrites = pending.stream()
+                .filter(Part.Pending.class::isInstance)
+                .map(Part.Pending.class::cast)
                 .filter(part -> part.segment().kind() == Segment.Kind.REWRITES)
                 .toList();
     }
@@ -65,12 +67,28 @@ public final class TableView {
         return usage;
     }
 
-    public Iterable<Part> parts() {
-        return Iterables.concat(settled, pending);
+    public List<Part> parts() {
+        return parts(_ -> true);
     }
 
-    public List<Part.Pending> pending() {
+    /** The parts that pass a test which also passes any set of parts that holds one of them. */
+    public List<Part> parts(Predicate<Statistics> test) {
+        List<Part> parts = settled.matching(test);
+        pending.stream().filter(test).forEach(parts::add);
+        return parts;
+    }
+
+    public List<? extends Part> pending() {
         return pending;
+    }
+
+    public long fileCount() {
+        return settled.fileCount() + pending.size();
+    }
+
+    /** Hidden rows included. */
+    public long rowCount() {
+        return settled.rowCount() + pending.stream().mapToLong(Part::rows).sum();
     }
 
     /** The group's hidden rows as {@link Bits} that must not be changed, or null if there are none. */

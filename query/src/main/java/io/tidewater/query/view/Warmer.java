@@ -1,6 +1,5 @@
 package io.tidewater.query.view;
 
-import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.query.cache.CachedBytes;
 import io.tidewater.query.cache.Storage;
@@ -104,8 +103,8 @@ public final class Warmer {
             return;
         }
         int budget = MAX_MASKED_GROUPS;
-        for (Part part : Lists.newArrayList(view.parts()).reversed()) {
-            if (part.recency() >= reach && part.file().isOpen()) {
+        for (Part part : view.parts(rows -> rows.recency() >= reach).reversed()) {
+            if (part.file().isOpen()) {
                 for (Group group : part.groups()) {
                     if (budget-- == 0 || isOverdue()) {
                         return;

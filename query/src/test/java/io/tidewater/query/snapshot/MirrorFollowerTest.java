@@ -264,6 +264,28 @@ class MirrorFollowerTest {
     }
 
     @Test
+    void pruningFindsTheRightFilesAmongMany() {
+        for (int batch = 1; batch <= 100; batch++) {
+            written.begin();
+            written.change(
+                    TABLE,
+                    "insert",
+                    batch % 40 == 0 ? Map.of(KEY, number(batch)) : Map.of(KEY, number(batch), AMOUNT, number(-batch)));
+            written.publish(0);
+            written.compact();
+            written.apply();
+        }
+        node.step();
+        Snapshot snapshot = Scans.read(node, Database.LIVE);
+
+        Filter filter = Filter.or(
+                new Filter.IsNull(AMOUNT), Filter.equal(AMOUNT, number(-7)), Filter.above(KEY, number(99), false));
+        assertThat(Scans.rows(snapshot, ScanRequest.of(TABLE, List.of(KEY), filter)))
+                .containsExactlyInAnyOrder(
+                        List.of(number(7)), List.of(number(40)), List.of(number(80)), List.of(number(100)));
+    }
+
+    @Test
     void aHabitualScanFindsNewBatchesAndVersionsReady() {
         ScanRequest habit = ScanRequest.of(TABLE, List.of(KEY), Filter.above(AMOUNT, number(0), true));
         for (int batch = 1; batch <= 10; batch++) {

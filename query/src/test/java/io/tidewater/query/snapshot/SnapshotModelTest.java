@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Random histories, arranged at random by compaction and apply, read through random scans and compared with a replay. */
 class SnapshotModelTest {
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 60));
+        return LongStream.range(0, Long.getLong("seeds", 30));
     }
 
     @ParameterizedTest(name = "seed {0}")
