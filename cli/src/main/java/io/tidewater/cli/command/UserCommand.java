@@ -47,8 +47,11 @@ import picocli.CommandLine.Parameters;
 public final class UserCommand {
     private static final int MAX_NAME_BYTES = 63;
 
-    /** The tables that a command is about. */
+    /** The user and the tables that a command is about. */
     static final class Tables {
+        @Parameters(index = "0", paramLabel = "NAME")
+        String user = "";
+
         @Parameters(index = "1..*", paramLabel = "TABLE", description = "A table, as name or schema.name.")
         List<String> names = List.of();
 
@@ -96,12 +99,8 @@ public final class UserCommand {
     }
 
     @Command(description = "Adds a user, and prints the user's address and catalog token once.")
-    void add(
-            @Parameters(index = "0", paramLabel = "NAME") String name,
-            @Mixin Tables tables,
-            @Mixin Password password,
-            @Mixin DirOption folder)
-            throws IOException, SQLException {
+    void add(@Mixin Tables tables, @Mixin Password password, @Mixin DirOption folder) throws IOException, SQLException {
+        String name = tables.user;
         if (name.isEmpty()
                 || name.getBytes(UTF_8).length > MAX_NAME_BYTES
                 || name.chars().anyMatch(Character::isISOControl)) {
@@ -129,8 +128,8 @@ public final class UserCommand {
     }
 
     @Command(description = "Lets a user read tables and their change feeds.")
-    void grant(@Parameters(index = "0", paramLabel = "NAME") String name, @Mixin Tables tables, @Mixin DirOption folder)
-            throws SQLException {
+    void grant(@Mixin Tables tables, @Mixin DirOption folder) throws SQLException {
+        String name = tables.user;
         ClusterConfig config = folder.open().config();
         Set<Integer> ids = tables.required().ids(config);
         change(
@@ -140,9 +139,8 @@ public final class UserCommand {
     }
 
     @Command(description = "Takes grants away. Query nodes learn of it within a few seconds.")
-    void revoke(
-            @Parameters(index = "0", paramLabel = "NAME") String name, @Mixin Tables tables, @Mixin DirOption folder)
-            throws SQLException {
+    void revoke(@Mixin Tables tables, @Mixin DirOption folder) throws SQLException {
+        String name = tables.user;
         ClusterConfig config = folder.open().config();
         Set<Integer> ids = tables.required().ids(config);
         change(config, name, user -> {
