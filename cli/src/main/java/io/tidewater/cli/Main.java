@@ -8,6 +8,8 @@ import io.tidewater.cli.command.DemoCommand;
 import io.tidewater.cli.command.DownCommand;
 import io.tidewater.cli.command.EnvCommand;
 import io.tidewater.cli.command.NodeCommand;
+import io.tidewater.cli.command.PauseCommand;
+import io.tidewater.cli.command.ResumeCommand;
 import io.tidewater.cli.command.StartCommand;
 import io.tidewater.cli.command.StatusCommand;
 import io.tidewater.cli.command.StoreCommand;
@@ -35,6 +37,8 @@ import picocli.CommandLine.Command;
             DownCommand.class,
             StartCommand.class,
             NodeCommand.class,
+            PauseCommand.class,
+            ResumeCommand.class,
             StatusCommand.class,
             EnvCommand.class,
             StoreCommand.class,

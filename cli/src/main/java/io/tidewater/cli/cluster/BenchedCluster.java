@@ -3,7 +3,6 @@ package io.tidewater.cli.cluster;
 import com.google.common.io.MoreFiles;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Role;
-import io.tidewater.base.UserError;
 import io.tidewater.bench.Cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,7 +47,7 @@ public final class BenchedCluster implements Cluster {
 
     @Override
     public void pauseApply(boolean paused) {
-        throw new UserError("This build cannot pause.");
+        cluster.pauseApply(paused);
     }
 
     @Override

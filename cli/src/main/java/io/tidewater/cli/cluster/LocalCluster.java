@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import io.tidewater.apply.ApplyControl;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
@@ -9,6 +10,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +74,18 @@ public final class LocalCluster {
     public LocalCluster reconfigured(ClusterConfig replacement) {
         ConfigFile.write(configFile(), replacement);
         return new LocalCluster(dir);
+    }
+
+    /** Pauses or resumes apply, and returns the position at which the target tables then stand. */
+    public long pauseApply(boolean paused) {
+        try (S3ObjectStore store = S3ObjectStore.open(config)) {
+            return new ApplyControl(Environment.SYSTEM, store, config.id())
+                    .setPaused(paused, Duration.ofSeconds(15))
+                    .orElseThrow(() -> new UserError(
+                            "The request is stored, but no apply node has taken it up. The next that leads will."))
+                    .applied()
+                    .position();
+        }
     }
 
     public Path dir() {

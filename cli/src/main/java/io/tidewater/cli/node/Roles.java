@@ -1,5 +1,6 @@
 package io.tidewater.cli.node;
 
+import io.tidewater.apply.ApplyNode;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Tls;
@@ -19,7 +20,7 @@ final class Roles {
             case STORE -> StoreNode.start(context);
             case SOURCE -> SourceNode.start(context, store);
             case CAPTURE -> throw new UserError("This build has no capture.");
-            case APPLY -> throw new UserError("This build has no apply.");
+            case APPLY -> ApplyNode.start(context, store);
             case QUERY -> {
                 CatalogServer.start(
                         HttpPorts.bind(context.self(), context.self().extraPort(), Tls.forUsers(context)),

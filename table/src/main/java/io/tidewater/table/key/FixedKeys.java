@@ -54,6 +54,15 @@ record FixedKeys(long[][] words) implements Keys {
     }
 
     @Override
+    public Keys plus(int[] steps) {
+        long[][] sum = words.clone();
+        long[] last = words[words.length - 1];
+        sum[words.length - 1] = new long[last.length];
+        Arrays.setAll(sum[words.length - 1], row -> last[row] + steps[row]);
+        return new FixedKeys(sum);
+    }
+
+    @Override
     public Key key(int row) {
         byte[] bytes = new byte[words.length * Long.BYTES];
         for (int w = 0; w < words.length; w++) {

@@ -43,7 +43,7 @@ public final class KeyIntersection {
     }
 
     /** The first row after {@code below}, whose key is below the target, that is not below the target. */
-    private static int gallop(Keys keys, int below, int size, Keys targets, int target) {
+    public static int gallop(Keys keys, int below, int size, Keys targets, int target) {
         int low = below;
         int high = below + 1;
         for (long step = 2; high < size && keys.compare(high, targets, target) < 0; step *= 2) {

@@ -21,6 +21,9 @@ public sealed interface Keys permits FixedKeys, VariableKeys {
      */
     long stepsTo(int row, Keys other, int otherRow);
 
+    /** Each key counted up by its number of {@link #stepsTo steps}. */
+    Keys plus(int[] steps);
+
     Key key(int row);
 
     /** A well-mixed hash of the row's key, the same on every machine. */

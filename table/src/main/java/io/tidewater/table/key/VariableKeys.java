@@ -51,6 +51,16 @@ record VariableKeys(BytesVector encoded) implements Keys {
     }
 
     @Override
+    public Keys plus(int[] steps) {
+        BytesVector flat = encoded.flatten();
+        byte[] sum = flat.data().clone();
+        for (int row = 0; row < steps.length; row++) {
+            Key.countUp(sum, flat.end(row), steps[row]);
+        }
+        return new VariableKeys(new BytesVector(sum, flat.offsets(), null, null));
+    }
+
+    @Override
     public Key key(int row) {
         return new Key(encoded.get(row));
     }

@@ -66,14 +66,14 @@ public final class VersionReader {
                     return state();
                 }
             } catch (BelowFloorException _) {
-                loaded = new Loaded(state(), Optional.empty());
+                reload();
             }
         }
     }
 
-    /** Skips the entries that this node wrote itself, whose state it has. */
-    public void resumeFrom(MirrorState state, Entry entry) {
-        loaded = new Loaded(state, Optional.of(entry));
+    /** Makes the next poll start from the newest checkpoint, which beats following after a long time away. */
+    public void reload() {
+        loaded = new Loaded(state(), Optional.empty());
     }
 
     /** The state as of one version, or empty if it has expired or is yet to come. Any thread may ask. */

@@ -1,0 +1,68 @@
+package io.tidewater.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.apply.work.Pace;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import io.tidewater.table.state.Control;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.VersionReader;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Pauses and resumes apply, from any process that can write to the store. Requests are numbered objects, so one that
+ * arrives late cannot undo a newer one. The committer takes each up in an entry, which makes it last.
+ */
+public final class ApplyControl {
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final String PAUSE = "pause ";
+    private static final String RESUME = "resume ";
+
+    private final Environment environment;
+    private final ObjectStore store;
+    private final UUID mirror;
+
+    public ApplyControl(Environment environment, ObjectStore store, UUID mirror) {
+        this.environment = environment;
+        this.store = store;
+        this.mirror = mirror;
+    }
+
+    /**
+     * Stores the request, and waits for a committer to take it up. From then on a paused mirror's tables keep their rows.
+     *
+     * @return the state that has taken it up, or empty if none has in time; the request stands all the same
+     */
+    public Optional<MirrorState> setPaused(boolean paused, Duration patience) {
+        VersionReader versions = new VersionReader(environment, store, mirror);
+        String request = (paused ? PAUSE : RESUME) + environment.newId();
+        long number = versions.poll().control().request();
+        do {
+            number++;
+            Retries.createUnique(environment, store, key(number), request.getBytes(UTF_8));
+        } while (!read(number).equals(Optional.of(request)));
+        for (Pace deadline = new Pace(environment, patience).restart(); !deadline.isDue(); environment.sleep(POLL)) {
+            if (versions.poll().control().request() >= number) {
+                return Optional.of(versions.state());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The request after the given one, if it has been made. */
+    Optional<Control> next(Control last) {
+        return read(last.request() + 1).map(request -> new Control(last.request() + 1, request.startsWith(PAUSE)));
+    }
+
+    private Optional<String> read(long number) {
+        return Retries.call(environment, () -> store.get(key(number))).map(bytes -> new String(bytes, UTF_8));
+    }
+
+    private static String key(long number) {
+        return "control/" + number;
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidewater.apply;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import java.time.Duration;
+import java.util.UUID;
+
+/** What an apply node is told. */
+public record ApplyOptions(
+        String name,
+        UUID mirror,
+        Duration interval,
+        Duration changesRetention,
+        Duration tablesRetention,
+        Limits limits) {
+    public static ApplyOptions of(NodeContext context) {
+        Runtime runtime = Runtime.getRuntime();
+        return new ApplyOptions(
+                context.self().name(),
+                context.config().id(),
+                context.get(Settings.APPLY_INTERVAL),
+                context.get(Settings.CHANGES_RETENTION),
+                context.get(Settings.TABLES_RETENTION),
+                Limits.forHeap(runtime.maxMemory(), runtime.availableProcessors()));
+    }
+}

@@ -1,0 +1,150 @@
+package io.tidewater.apply;
+
+import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.tables.JobRunner;
+import io.tidewater.apply.work.Pace;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.NodeReport;
+import io.tidewater.log.FencedException;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Progress;
+import io.tidewater.table.state.VersionReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that an apply node does, as steps that its caller schedules. One thread at a time steps each {@link Duty}.
+ *
+ * <p>It starts as a standby. It becomes the committer when the log is empty, when it finds its own name on the last
+ * entry after a restart, or when the log has stood still for a few seconds. It is a standby again once an entry of its
+ * own loses its slot. A wrong guess about who lives costs time and nothing else.
+ */
+public final class ApplyWorker {
+    private static final Logger LOG = LoggerFactory.getLogger(ApplyWorker.class);
+    private static final Duration POLL = Duration.ofMillis(500);
+    private static final Duration SILENCE = Duration.ofSeconds(3);
+
+    private final Workbench bench;
+    private final ApplyOptions options;
+    private final VersionReader versions;
+    private final KeyCache keys;
+    private final DeleteVectors vectors;
+    private final JobRunner jobs;
+    private final Pace silence;
+    private final Map<Duty, String> problems = new ConcurrentSkipListMap<>();
+    private volatile Optional<Term> term = Optional.empty();
+    private volatile boolean loaded;
+
+    public ApplyWorker(Environment environment, ObjectStore store, ApplyOptions options) {
+        this.options = options;
+        bench = new Workbench(environment, store, options.limits());
+        versions = new VersionReader(environment, store, options.mirror());
+        keys = new KeyCache(bench);
+        vectors = new DeleteVectors(environment, store, options.limits().keyCacheBytes() / 8);
+        jobs = new JobRunner(bench, keys, vectors);
+        silence = new Pace(environment, SILENCE);
+    }
+
+    /** Returns how long to wait before this duty's next step. After an exception it may be stepped again. */
+    public Duration step(Duty duty) {
+        Optional<Term> current = leading();
+        try {
+            Duration pause = current.isPresent() ? current.get().step(duty, jobs) : standBy(duty);
+            problems.remove(duty);
+            return pause;
+        } catch (FencedException e) {
+            LOG.info("Another node has become the committer: {}", e.getMessage());
+            return Duration.ZERO;
+        } catch (RuntimeException e) {
+            problems.put(duty, "Cannot %s: %s".formatted(duty.purpose(), e.getMessage()));
+            throw e;
+        }
+    }
+
+    public MirrorState state() {
+        return leading().map(current -> current.committer().state()).orElseGet(versions::state);
+    }
+
+    public NodeReport report() {
+        Optional<Term> current = leading();
+        MirrorState state = state();
+        Map<String, Number> gauges = new TreeMap<>();
+        List<String> causes = new ArrayList<>(problems.values());
+        if (loaded) {
+            gauges.put(Gauges.APPLIED_POSITION, state.applied().position());
+        }
+        gauges.put("apply_jobs_total", jobs.jobsDone());
+        gauges.put("apply_key_groups_read_total", keys.groupsRead());
+        gauges.put("apply_key_cache_bytes", keys.cachedBytes());
+        current.ifPresent(leader -> {
+            Progress captured = leader.captured();
+            gauges.put(Gauges.CAPTURED_POSITION, captured.position());
+            gauges.put(
+                    Gauges.PENDING_ROWS,
+                    Math.max(captured.totalRows(), state.compacted().totalRows())
+                            - state.applied().totalRows());
+            gauges.put(Gauges.APPLY_PAUSED, state.paused() ? 1 : 0);
+            gauges.put("applied_rows_total", state.applied().totalRows());
+            gauges.put(
+                    "target_files",
+                    state.tables().values().stream()
+                            .mapToLong(table -> table.files().size())
+                            .sum());
+            gauges.put(
+                    "feed_files",
+                    state.tables().values().stream()
+                            .mapToLong(table -> table.feed().items().size())
+                            .sum());
+            leader.committer().trouble().ifPresent(causes::add);
+        });
+        return new NodeReport(loaded, current.isPresent(), causes, gauges);
+    }
+
+    private Optional<Term> leading() {
+        return term.filter(current -> current.committer().leads());
+    }
+
+    private Duration standBy(Duty duty) {
+        if (duty == Duty.LEAD) {
+            return watch();
+        }
+        return duty == Duty.RUN_JOBS && loaded ? jobs.step(versions.state().epoch(), false) : POLL.dividedBy(5);
+    }
+
+    private Duration watch() {
+        if (term.isPresent()) {
+            term = Optional.empty();
+            versions.reload();
+        }
+        long known = versions.state().version();
+        // Silence counts only while the store answers, and only up to the moment at which the poll began.
+        boolean silent = silence.isDue() && !problems.containsKey(Duty.LEAD);
+        MirrorState state = versions.poll();
+        if (state.version() != known || problems.containsKey(Duty.LEAD)) {
+            silence.restart();
+            silent = false;
+        }
+        if (silent || state.version() == 0 || (!loaded && state.committer().equals(options.name()))) {
+            term = Committer.takeOver(bench, options.name(), versions)
+                    .map(committer -> new Term(bench, options, committer, versions.chain(), keys, vectors));
+            term.ifPresent(_ -> LOG.info(
+                    "Committing as epoch {}, from position {}",
+                    state.epoch() + 1,
+                    state.applied().position()));
+        }
+        loaded = true;
+        return POLL;
+    }
+}

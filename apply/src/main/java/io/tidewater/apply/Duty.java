@@ -1,0 +1,27 @@
+package io.tidewater.apply;
+
+/** What an apply node does side by side, each on a thread of its own. */
+public enum Duty {
+    /** Heartbeats on the committer. A standby follows the log, and takes over when they stop. */
+    LEAD("keep its place in the version log"),
+    COMPACT_CHANGES("compact the change logs"),
+    APPLY("apply changes"),
+    /** Target files and feeds. */
+    COMPACT_TABLES("compact the tables"),
+    RUN_JOBS("run compactions"),
+    CHECKPOINT("write a checkpoint"),
+    /** Takes up requests to pause and resume. */
+    OBEY("read requests to pause or resume"),
+    CLEAN("clean up");
+
+    private final String purpose;
+
+    Duty(String purpose) {
+        this.purpose = purpose;
+    }
+
+    /** Completes "Cannot ...". */
+    public String purpose() {
+        return purpose;
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidewater.apply.changes;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Draft;
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Step;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Merges the small segments of the applied feeds, so that their number follows their bytes and not the mirror's age. */
+public final class FeedCompactor {
+    private static final int SMALLEST_BYTES = 4096;
+    private static final int NEWEST_ITEMS = 256;
+
+    private record Merge(TableState table, List<Map.Entry<Long, Feed.Item>> items) {
+        SegmentMerger.Stretch stretch() {
+            return new SegmentMerger.Stretch(
+                    table.schema(),
+                    items.stream().map(item -> item.getValue().step()).toList());
+        }
+
+        Stream<Change> change(MirrorState now, List<Step> steps) {
+            TableState current = now.tables().get(table.id());
+            // Meanwhile the table may have been dropped, or the oldest items may have expired.
+            if (current == null
+                    || !items.getFirst()
+                            .getValue()
+                            .equals(current.feed().items().get(items.getFirst().getKey()))
+                    || steps.size() >= items.size()) {
+                return Stream.empty();
+            }
+            long applied = items.getLast().getValue().appliedMillis();
+            return Stream.of(new Change.FeedMerged(
+                    table.id(),
+                    items.getFirst().getKey(),
+                    items.getLast().getKey(),
+                    steps.stream().map(step -> new Feed.Item(step, applied)).toList()));
+        }
+    }
+
+    private final Limits limits;
+    private final Committer committer;
+    private final SegmentMerger merger;
+    private final long longestMillis;
+
+    public FeedCompactor(Limits limits, Committer committer, SegmentMerger merger, Duration retention) {
+        this.limits = limits;
+        this.committer = committer;
+        this.merger = merger;
+        // A merged segment expires with its newest row, and must not keep the oldest for much longer than asked.
+        this.longestMillis = retention.toMillis() / 4;
+    }
+
+    public void step() {
+        List<Merge> merges =
+                committer.state().tables().values().stream().flatMap(this::plan).toList();
+        try (Draft draft = committer.draft()) {
+            List<List<Step>> merged = merger.rewriteSmall(Lists.transform(merges, Merge::stretch), draft);
+            committer.commit(now -> IntStream.range(0, merges.size())
+                    .boxed()
+                    .flatMap(i -> merges.get(i).change(now, merged.get(i)))
+                    .toList());
+        }
+    }
+
+    private Stream<Merge> plan(TableState table) {
+        List<Map.Entry<Long, Feed.Item>> newest = Lists.newArrayList(
+                        Iterables.limit(table.feed().items().descendingMap().entrySet(), NEWEST_ITEMS))
+                .reversed();
+        long since = committer.clockMillis() - longestMillis;
+        // Rounds and merges leave a pair of segments each, so twice as many make a tier.
+        return Tiers.stretches(
+                        newest,
+                        item -> item.getValue().appliedMillis() >= since && length(item) < limits.settledBytes())
+                .stream()
+                .flatMap(small -> Tiers.ripe(small, FeedCompactor::length, SMALLEST_BYTES, 2 * limits.fanIn()).stream())
+                .map(items -> new Merge(table, items));
+    }
+
+    /** A truncation counts as large, since nothing merges across it. */
+    private static long length(Map.Entry<Long, Feed.Item> item) {
+        return item.getValue().step() instanceof Segment segment
+                ? segment.file().length()
+                : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,2 @@
+/** Deletes what the version log has condemned, and finds what it should condemn. */
+package io.tidewater.apply.cleanup;

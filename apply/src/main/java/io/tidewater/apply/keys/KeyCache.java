@@ -1,0 +1,178 @@
+package io.tidewater.apply.keys;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterators;
+import io.tidewater.apply.work.Inputs;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.key.Key;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.SortedChanges;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.FileIndex;
+import io.tidewater.table.parquet.ParquetReader;
+import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.Mask;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The keys of files by row group, as far as they fit. What is missing costs one request for each group. */
+public final class KeyCache {
+    private sealed interface Name {}
+
+    private record GroupsOf(Extent file) implements Name {}
+
+    private record SpansOf(Extent file, int group) implements Name {}
+
+    private record DeadRowsOf(Extent file) implements Name {}
+
+    private record Held(Object value, long bytes) {}
+
+    /** One row group of a file. */
+    public record Group(DataFile file, RowGroup rows) {}
+
+    private final Workbench bench;
+    private final Cache<Name, Held> cache;
+    private final LongAdder groupsRead = new LongAdder();
+
+    public KeyCache(Workbench bench) {
+        this.bench = bench;
+        this.cache = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(bench.limits().keyCacheBytes())
+                .weigher((Name _, Held held) -> (int) Math.min(Integer.MAX_VALUE, 200 + held.bytes()))
+                .build();
+    }
+
+    /** How many row groups had to be read from the store. */
+    public long groupsRead() {
+        return groupsRead.sum();
+    }
+
+    public long cachedBytes() {
+        return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
+    /** Takes the keys of a file that was just written. */
+    public void learn(TableSchema table, DataFile file, ParquetReader reader) {
+        remember(table, file, reader.index());
+        for (RowGroup group : reader.index().rowGroups()) {
+            remember(new Group(file, group), group.readKeys(reader.source(), table));
+        }
+    }
+
+    /** The same for a REWRITES segment. Returns the rows that it hides itself. */
+    public Mask learnRewrites(TableSchema table, DataFile file, ParquetReader reader) {
+        remember(table, file, reader.index());
+        RoaringBitmap dead = new RoaringBitmap();
+        Optional<Key> lastKey = Optional.empty();
+        for (RowGroup group : reader.index().rowGroups()) {
+            Keys keys = group.readKeys(reader.source(), table);
+            remember(new Group(file, group), keys);
+            if (lastKey.isPresent() && keys.compare(0, lastKey.get()) == 0) {
+                dead.add(group.firstRow() - 1);
+            }
+            BytesVector operations = (BytesVector) group.read(reader.source(), ChangeColumns.OPERATION);
+            new SortedChanges(keys, operations).deadRows().forEach(row -> dead.add(group.firstRow() + row));
+            lastKey = Optional.of(keys.key(keys.size() - 1));
+        }
+        Mask mask = Mask.wrap(dead);
+        cache.put(new DeadRowsOf(Inputs.extent(file)), new Held(mask, mask.retainedBytes()));
+        return mask;
+    }
+
+    public Mask deadRows(TableSchema table, Segment segment) {
+        DataFile file = segment.file();
+        if (segment.deadRows() == 0) {
+            return Mask.NONE;
+        }
+        Held held = cache.getIfPresent(new DeadRowsOf(Inputs.extent(file)));
+        return held != null
+                ? (Mask) held.value()
+                : learnRewrites(table, file, new Inputs(bench, Stream.of(file)).open(file));
+    }
+
+    /** The row groups of the files, in order. */
+    public Stream<Group> groups(TableSchema table, List<DataFile> files) {
+        List<FileIndex> indexes = load(
+                files,
+                file -> new GroupsOf(Inputs.extent(file)),
+                FileIndex.class,
+                file -> remember(table, file, FileIndex.read(file, source(file))));
+        return IntStream.range(0, files.size())
+                .boxed()
+                .flatMap(i -> indexes.get(i).rowGroups().stream().map(rows -> new Group(files.get(i), rows)));
+    }
+
+    /** The keys of each group. They are fetched a wave at a time, as the iterator is read. */
+    public Iterator<KeySpans> spans(TableSchema table, List<Group> groups) {
+        List<List<Group>> waves = Tiers.within(
+                bench.limits().taskBytes(), groups, group -> group.file().groupBytes() / 2);
+        return Iterators.concat(Iterators.transform(
+                waves.iterator(),
+                wave -> load(wave, KeyCache::name, KeySpans.class, group -> {
+                            groupsRead.increment();
+                            return remember(group, group.rows().readKeys(source(group.file()), table));
+                        })
+                        .iterator()));
+    }
+
+    /** No lock is held while the store is asked, and threads are used only for what is missing. */
+    private <T, V> List<V> load(List<T> wanted, Function<T, Name> name, Class<V> type, Function<T, V> read) {
+        List<Optional<V>> held = wanted.stream()
+                .map(item -> Optional.ofNullable(cache.getIfPresent(name.apply(item)))
+                        .map(found -> type.cast(found.value())))
+                .toList();
+        Iterator<V> missing = bench.request(
+                        IntStream.range(0, held.size())
+                                .filter(i -> held.get(i).isEmpty())
+                                .mapToObj(wanted::get)
+                                .toList(),
+                        read)
+                .iterator();
+        return held.stream().map(value -> value.orElseGet(missing::next)).toList();
+    }
+
+    private FileIndex remember(TableSchema table, DataFile file, FileIndex index) {
+        FileIndex keysOnly = new FileIndex(index.rowGroups().stream()
+                .map(group -> new RowGroup(
+                        group.index(),
+                        group.firstRow(),
+                        group.rows(),
+                        group.keys(),
+                        group.chunks().stream()
+                                .filter(chunk -> table.keyColumnIds()
+                                        .contains(chunk.stats().columnId()))
+                                .toList()))
+                .toList());
+        cache.put(new GroupsOf(Inputs.extent(file)), new Held(keysOnly, keysOnly.retainedBytes()));
+        return keysOnly;
+    }
+
+    private KeySpans remember(Group group, Keys keys) {
+        KeySpans spans = KeySpans.of(keys, group.rows().firstRow());
+        cache.put(name(group), new Held(spans, spans.retainedBytes()));
+        return spans;
+    }
+
+    private static Name name(Group group) {
+        return new SpansOf(Inputs.extent(group.file()), group.rows().index());
+    }
+
+    private ByteSource source(DataFile file) {
+        return ByteSource.of(bench.environment(), bench.store(), file);
+    }
+}

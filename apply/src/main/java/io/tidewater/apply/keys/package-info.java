@@ -1,0 +1,2 @@
+/** Finds the rows of target files that have given keys. */
+package io.tidewater.apply.keys;

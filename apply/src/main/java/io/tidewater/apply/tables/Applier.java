@@ -1,0 +1,225 @@
+package io.tidewater.apply.tables;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tidewater.apply.changes.Schemas;
+import io.tidewater.apply.changes.SegmentMerger;
+import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Draft;
+import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.keys.RowFinder;
+import io.tidewater.apply.work.Outputs;
+import io.tidewater.apply.work.Pace;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.apply.work.Turn;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Step;
+import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Span;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.vector.Mask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The only one who changes the target files. Applying spans and adopting compacted files take turns, so each sees all
+ * deletes of the other, and neither ever has to start again because of the other.
+ */
+public final class Applier {
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration STORE_DELETES_EVERY = Duration.ofMinutes(1);
+
+    private record FileName(int tableId, long fileId) {}
+
+    private final Workbench bench;
+    private final Committer committer;
+    private final KeyCache keys;
+    private final DeleteVectors vectors;
+    private final Turn turn;
+    private final Pace storeDeletes;
+    private final Set<FileName> touched = new LinkedHashSet<>();
+
+    public Applier(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors) {
+        this.bench = bench;
+        this.committer = committer;
+        this.keys = keys;
+        this.vectors = vectors;
+        turn = new Turn(bench);
+        storeDeletes = new Pace(bench.environment(), STORE_DELETES_EVERY);
+    }
+
+    /** Applies at most one round, and returns how long to wait before the next step. */
+    public Duration step() {
+        MirrorState state = committer.state();
+        if (state.paused() || state.pending().isEmpty()) {
+            return POLL;
+        }
+        turn.take(this::applyRound);
+        if (storeDeletes.tick()) {
+            turn.take(this::storeDeletes);
+        }
+        return Duration.ZERO;
+    }
+
+    /** Puts compacted files in the place of their inputs, and deletes in them the rows that were deleted meanwhile. */
+    boolean adopt(List<Rewrite.Result> results) {
+        return turn.take(() -> {
+            MirrorState state = committer.state();
+            List<TableEdit> edits = results.stream()
+                    .flatMap(result -> replace(state, result).stream())
+                    .toList();
+            return commit(now -> TableEdit.changes(edits, now.nextFileId()));
+        });
+    }
+
+    private boolean applyRound() {
+        MirrorState state = committer.state();
+        List<Span> spans = Tiers.within(
+                        bench.limits().roundRows(),
+                        Lists.newArrayList(Iterables.limit(state.pending().values(), 64)),
+                        Span::rows)
+                .getFirst();
+        List<TableEdit> edits =
+                bench.compute(Schemas.after(state, spans).stretches(spans), stretch -> apply(state, stretch));
+        // While apply was paused, however briefly, these spans may have been merged into others.
+        return commit(now -> now.paused()
+                        || !spans.stream()
+                                .allMatch(span ->
+                                        span.equals(now.pending().get(span.end().batch())))
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(
+                                        new Change.Applied(spans.getLast().end().batch())),
+                                TableEdit.changes(edits, now.nextFileId()).stream())
+                        .toList());
+    }
+
+    private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch) {
+        TableSchema table = stretch.table();
+        TableEdit edit = new TableEdit(state, table.id(), vectors);
+        RowFinder finder = new RowFinder(keys, bench.limits(), table);
+        long now = committer.clockMillis();
+        for (Step step : stretch.steps()) {
+            switch (step) {
+                case Truncation _ -> edit.files().forEach(file -> edit.remove(file.id()));
+                case Segment segment -> {
+                    DataFile file = segment.file();
+                    Mask dead = keys.deadRows(table, segment);
+                    if (segment.kind() == Segment.Kind.REWRITES) {
+                        finder.forKeysOf(
+                                file,
+                                RoaringBitmap.bitmapOfRange(0, file.rows()),
+                                part -> finder.find(part, edit.files(), edit.hidden()));
+                    }
+                    edit.add(
+                            file,
+                            dead,
+                            new Lineage(0, segment.kind(), segment.firstPosition(), segment.lastPosition(), now, now));
+                }
+            }
+        }
+        return edit.settle(bench);
+    }
+
+    /**
+     * The live rows of a table have distinct keys, so a key says where a row went. That map takes no memory, whatever the
+     * size of the job, and need not travel from the node that did it.
+     */
+    private Optional<TableEdit> replace(MirrorState state, Rewrite.Result result) {
+        Rewrite job = result.job();
+        TableState table = state.tables().get(job.table().id());
+        if (table == null
+                || job.inputs().stream().noneMatch(input -> table.files().containsKey(input.id()))) {
+            return Optional.empty();
+        }
+        TableEdit edit = new TableEdit(state, table.id(), vectors);
+        result.files().forEach(file -> edit.add(file, Mask.NONE, job.lineage()));
+        RowFinder finder = new RowFinder(keys, bench.limits(), table.schema());
+        long survivors = 0;
+        for (TargetFile input : job.inputs()) {
+            TargetFile current = table.files().get(input.id());
+            int live = current == null ? 0 : current.liveRows();
+            if (live < input.liveRows()) {
+                RoaringBitmap deleted = current == null
+                        ? RoaringBitmap.bitmapOfRange(0, input.file().rows())
+                        : vectors.mask(current.deletes()).bitmap();
+                finder.forKeysOf(
+                        input.file(),
+                        RoaringBitmap.andNot(
+                                deleted, vectors.mask(input.deletes()).bitmap()),
+                        part -> finder.find(part, edit.addedFiles(), edit.hidden()));
+            }
+            if (current != null) {
+                edit.remove(input.id());
+            }
+            survivors += live;
+        }
+        long carried = edit.settle(bench).addedFiles().stream()
+                .mapToLong(TargetFile::liveRows)
+                .sum();
+        checkState(
+                carried == survivors,
+                "Compaction of %s would leave %s rows of %s",
+                table.schema().name(),
+                carried,
+                survivors);
+        return Optional.of(edit);
+    }
+
+    /** Moves deletes that have grown large out of the state, so that checkpoints and readers' memory stay small. */
+    private boolean storeDeletes() {
+        MirrorState state = committer.state();
+        List<Change> changes = new ArrayList<>();
+        try (Draft draft = committer.draft()) {
+            Outputs outputs = new Outputs(bench, draft::nextKey);
+            for (FileName name : touched) {
+                TableState table = state.tables().get(name.tableId());
+                TargetFile file = table == null ? null : table.files().get(name.fileId());
+                if (file != null
+                        && file.deletes().recent().retainedBytes()
+                                >= bench.limits().recentDeleteBytes()) {
+                    Mask mask = vectors.mask(file.deletes());
+                    Deletes.Stored stored = new Deletes.Stored(outputs.add(Deletes.Stored.encode(mask)), mask.count());
+                    vectors.remember(stored, mask);
+                    changes.add(new Change.DeletesStored(name.tableId(), file.id(), stored));
+                }
+            }
+            outputs.finish();
+            touched.clear();
+            return committer.commit(_ -> changes);
+        }
+    }
+
+    private boolean commit(Function<MirrorState, List<Change>> decide) {
+        return committer.commit(now -> {
+            List<Change> changes = decide.apply(now);
+            for (Change change : changes) {
+                if (change instanceof Change.RowsDeleted deleted) {
+                    touched.add(new FileName(deleted.tableId(), deleted.fileId()));
+                } else if (change instanceof Change.FileAdded added
+                        && added.file().deletes().count() > 0) {
+                    touched.add(new FileName(added.tableId(), added.file().id()));
+                }
+            }
+            return changes;
+        });
+    }
+}

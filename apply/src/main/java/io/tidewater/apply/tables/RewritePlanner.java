@@ -1,0 +1,102 @@
+package io.tidewater.apply.tables;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Chooses the target files to compact. Only neighbours in commit time merge, and inserted rows stay apart from updated
+ * ones, so both time and ascending keys go on pruning. Large files are left alone unless they overlap or are mostly dead.
+ */
+final class RewritePlanner {
+    private static final int SMALLEST_BYTES = 4096;
+    private static final int LARGEST_JOB_FILES = 64;
+
+    private final Limits limits;
+
+    RewritePlanner(Limits limits) {
+        this.limits = limits;
+    }
+
+    /** No two jobs share a file, and none has a busy one. */
+    List<Rewrite> plan(TableState table, Set<Long> busy, long nowMillis) {
+        List<Run> runs = Run.of(table.files().values()).stream()
+                .sorted(Comparator.comparingLong(run -> run.lineage().lastPosition()))
+                .toList();
+        List<List<TargetFile>> jobs = new ArrayList<>();
+        for (Segment.Kind kind : Segment.Kind.values()) {
+            List<Run> ofKind =
+                    runs.stream().filter(run -> run.lineage().kind() == kind).toList();
+            for (List<Run> free : Tiers.stretches(
+                    ofKind,
+                    run -> run.liveBytes() <= largestRun()
+                            && run.files().stream().noneMatch(file -> busy.contains(file.id())))) {
+                Tiers.ripe(free, Run::liveBytes, SMALLEST_BYTES, limits.fanIn())
+                        .forEach(ripe -> choose(ripe, nowMillis, jobs));
+            }
+        }
+        Set<Long> taken = new HashSet<>(busy);
+        jobs.forEach(job -> job.forEach(file -> taken.add(file.id())));
+        for (TargetFile file : table.files().values()) {
+            if (file.liveRows() < file.file().rows() / 4
+                    && file.file().length() >= limits.packedBytes()
+                    && !taken.contains(file.id())) {
+                jobs.add(List.of(file));
+            }
+        }
+        return jobs.stream().map(files -> new Rewrite(table.schema(), files)).toList();
+    }
+
+    private long largestRun() {
+        return (long) limits.fileBytes() * LARGEST_JOB_FILES / limits.fanIn();
+    }
+
+    private void choose(List<Run> ripe, long nowMillis, List<List<TargetFile>> jobs) {
+        int start = 0;
+        for (int end = limits.fanIn(); end <= ripe.size(); end = Math.max(end + 1, start + limits.fanIn())) {
+            List<Run> window = ripe.subList(start, end);
+            long bytes = window.stream().mapToLong(Run::liveBytes).sum();
+            if (end < ripe.size() && window.size() < limits.fanIn() * limits.fanIn() && bytes < limits.settledBytes()) {
+                continue;
+            }
+            if (bytes < limits.settledBytes()
+                    || (hasCooled(window, nowMillis) && (bytes < limits.fileBytes() || overlap(window)))) {
+                for (List<Run> part : Tiers.within(limits.taskBytes(), window, Run::weight)) {
+                    if (part.size() > 1) {
+                        jobs.add(part.stream()
+                                .flatMap(run -> run.files().stream())
+                                .toList());
+                    }
+                }
+                start = end;
+            } else {
+                start++;
+            }
+        }
+    }
+
+    /** A query for the last few seconds must not have to read minutes, so a merged run is at least as old as it is long. */
+    private static boolean hasCooled(List<Run> window, long nowMillis) {
+        Lineage all = window.stream().map(Run::lineage).reduce(Lineage::join).orElseThrow();
+        return nowMillis - all.lastAppliedMillis() >= all.lastAppliedMillis() - all.firstAppliedMillis();
+    }
+
+    /** Whether some key lies in the ranges of most of the runs. */
+    private static boolean overlap(List<Run> window) {
+        return window.stream()
+                .anyMatch(run -> window.stream()
+                                        .filter(other ->
+                                                other.keys().contains(run.keys().min()))
+                                        .count()
+                                * 2
+                        > window.size());
+    }
+}

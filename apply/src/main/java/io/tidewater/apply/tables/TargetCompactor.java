@@ -1,0 +1,144 @@
+package io.tidewater.apply.tables;
+
+import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Draft;
+import io.tidewater.apply.commit.ObjectNames;
+import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.work.Inputs;
+import io.tidewater.apply.work.Outputs;
+import io.tidewater.apply.work.Pace;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.ParquetReader;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Plans compactions of target files, does the small ones, posts the large ones, and hands the results to apply. */
+public final class TargetCompactor {
+    private static final Logger LOG = LoggerFactory.getLogger(TargetCompactor.class);
+    private static final int MOST_POSTED = 4;
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
+    private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+    /** Planning looks at all of a table's files, so a table with many is looked at less often. */
+    private static final int FILES_PER_ROUND = 2048;
+
+    private record Posted(Draft draft, Rewrite job, Pace patience) {}
+
+    private final Workbench bench;
+    private final Committer committer;
+    private final Applier applier;
+    private final KeyCache keys;
+    private final DeleteVectors vectors;
+    private final RewritePlanner planner;
+    private final JobBoard board;
+    private final List<Posted> posted = new CopyOnWriteArrayList<>();
+    private long rounds;
+
+    public TargetCompactor(
+            Workbench bench, Committer committer, Applier applier, KeyCache keys, DeleteVectors vectors) {
+        this.bench = bench;
+        this.committer = committer;
+        this.applier = applier;
+        this.keys = keys;
+        this.vectors = vectors;
+        planner = new RewritePlanner(bench.limits());
+        board = new JobBoard(bench);
+    }
+
+    public boolean hasPostedJobs() {
+        return !posted.isEmpty();
+    }
+
+    /** Adopts the results of posted jobs, and gives up those that failed or whose node seems dead. */
+    public void collect() {
+        for (Posted job : List.copyOf(posted)) {
+            ObjectNames.Owner name = job.draft().owner();
+            Optional<JobBoard.Report> report = board.reportOf(name);
+            if (report.isEmpty() && board.claimant(name).isEmpty()) {
+                job.patience().restart();
+            }
+            if (report.isPresent() || job.patience().isDue()) {
+                posted.remove(job);
+                try (Draft _ = job.draft()) {
+                    String failure = report.map(JobBoard.Report::failure).orElse("its node has not answered");
+                    if (failure.isEmpty()) {
+                        applier.adopt(List.of(new Rewrite.Result(
+                                job.job(), report.orElseThrow().files())));
+                    } else {
+                        LOG.warn(
+                                "A compaction of {} will be planned again: {}",
+                                job.job().table().name(),
+                                failure);
+                    }
+                } finally {
+                    board.withdraw(name);
+                }
+            }
+        }
+    }
+
+    public void plan() {
+        MirrorState state = committer.state();
+        Set<Long> busy = posted.stream()
+                .flatMap(job -> job.job().inputs().stream())
+                .map(TargetFile::id)
+                .collect(Collectors.toSet());
+        rounds++;
+        List<Rewrite> small = new ArrayList<>();
+        for (TableState table : state.tables().values()) {
+            if (rounds % (1 + table.files().size() / FILES_PER_ROUND) == 0) {
+                for (Rewrite job : planner.plan(table, busy, committer.clockMillis())) {
+                    if (job.bytes() < bench.limits().settledBytes()) {
+                        small.add(job);
+                    } else if (posted.size() < MOST_POSTED) {
+                        post(job);
+                    }
+                }
+            }
+        }
+        Tiers.within(bench.limits().taskBytes() / 2, small, Rewrite::bytes).forEach(this::runHere);
+    }
+
+    private void post(Rewrite job) {
+        Duration patience = LEAST_PATIENCE.plusSeconds(job.bytes() / SLOWEST_BYTES_PER_SECOND);
+        Draft draft = committer.draft();
+        try {
+            board.post(draft.owner(), job);
+        } catch (RuntimeException e) {
+            draft.close();
+            throw e;
+        }
+        posted.add(new Posted(draft, job, new Pace(bench.environment(), patience).restart()));
+    }
+
+    private void runHere(List<Rewrite> jobs) {
+        try (Draft draft = committer.draft()) {
+            Inputs inputs = new Inputs(
+                    bench, jobs.stream().flatMap(job -> job.inputs().stream()).map(TargetFile::file));
+            Outputs outputs = new Outputs(bench, draft::nextKey);
+            List<Rewrite.Result> results = jobs.stream()
+                    .map(job -> job.run(
+                            inputs,
+                            vectors,
+                            outputs,
+                            bench.limits().fileBytes(),
+                            (file, encoded) -> keys.learn(
+                                    job.table(), file, ParquetReader.open(file, ByteSource.of(encoded.bytes(), 0)))))
+                    .toList();
+            outputs.finish();
+            applier.adopt(results);
+        }
+    }
+}

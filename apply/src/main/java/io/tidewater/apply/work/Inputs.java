@@ -1,0 +1,113 @@
+package io.tidewater.apply.work;
+
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.FileIndex;
+import io.tidewater.table.parquet.ParquetReader;
+import io.tidewater.table.state.Extent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * Files that are about to be read from start to end. Small ones are fetched at once, neighbours in a pack by one request.
+ * Large ones are read through a window.
+ */
+public final class Inputs {
+    private static final int WINDOW_BYTES = 4 << 20;
+    /** Fetching this much that is not needed costs less than another request. */
+    private static final int GAP_BYTES = 64 << 10;
+
+    private final Workbench bench;
+    private final Map<Extent, ByteSource> fetched = new ConcurrentHashMap<>();
+
+    public Inputs(Workbench bench, Stream<DataFile> files) {
+        this.bench = bench;
+        bench.request(neighbours(files.filter(file -> file.length() <= WINDOW_BYTES)), this::fetch);
+    }
+
+    /** The heap that a file takes from now until it has been read. */
+    public static long fetchedBytes(DataFile file) {
+        return file.length() <= WINDOW_BYTES ? file.length() : 0;
+    }
+
+    /** The further heap that it takes while it is being read. */
+    public static long openBytes(DataFile file) {
+        return file.groupBytes() + (file.length() <= WINDOW_BYTES ? 0 : (long) WINDOW_BYTES);
+    }
+
+    public static Extent extent(DataFile file) {
+        return new Extent(file.object(), file.offset(), file.length());
+    }
+
+    public ParquetReader open(DataFile file) {
+        ByteSource whole = fetched.remove(extent(file));
+        if (whole != null) {
+            return ParquetReader.open(file, whole);
+        }
+        ByteSource remote = ByteSource.of(bench.environment(), bench.store(), file);
+        return new ParquetReader(FileIndex.read(file, remote), new Window(remote, file.length()));
+    }
+
+    private static List<List<DataFile>> neighbours(Stream<DataFile> files) {
+        List<List<DataFile>> groups = new ArrayList<>();
+        for (DataFile file : files.sorted(Comparator.comparing(DataFile::object).thenComparing(DataFile::offset))
+                .toList()) {
+            DataFile previous = groups.isEmpty() ? file : groups.getLast().getLast();
+            if (groups.isEmpty()
+                    || !previous.object().equals(file.object())
+                    || file.offset() - previous.offset() - previous.length() > GAP_BYTES) {
+                groups.add(new ArrayList<>());
+            }
+            groups.getLast().add(file);
+        }
+        return groups;
+    }
+
+    private Extent fetch(List<DataFile> files) {
+        long start = files.getFirst().offset();
+        Extent range = new Extent(
+                files.getFirst().object(),
+                start,
+                Math.toIntExact(files.getLast().offset() + files.getLast().length() - start));
+        byte[] bytes = range.read(bench.environment(), bench.store());
+        for (DataFile file : files) {
+            int from = (int) (file.offset() - start);
+            // A copy, so that the gaps are not kept.
+            fetched.put(
+                    extent(file),
+                    ByteSource.of(
+                            files.size() == 1 ? bytes : Arrays.copyOfRange(bytes, from, from + file.length()), 0));
+        }
+        return range;
+    }
+
+    private static final class Window implements ByteSource {
+        private final ByteSource remote;
+        private final int fileLength;
+        private ByteSource held;
+        private int start;
+        private int end;
+
+        Window(ByteSource remote, int fileLength) {
+            this.remote = remote;
+            this.fileLength = fileLength;
+            this.held = remote;
+        }
+
+        @Override
+        public byte[] read(int offset, int length) {
+            if (offset < start || offset + length > end) {
+                int size = Math.max(length, Math.min(WINDOW_BYTES, fileLength - offset));
+                held = remote.fetched(offset, size);
+                start = offset;
+                end = offset + size;
+            }
+            return held.read(offset, length);
+        }
+    }
+}

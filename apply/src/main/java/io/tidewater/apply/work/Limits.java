@@ -1,0 +1,40 @@
+package io.tidewater.apply.work;
+
+/**
+ * The sizes that bound an apply node's memory and shape its files.
+ *
+ * @param parallelism how many tasks of a round run at once
+ * @param taskBytes the heap that one merge's open inputs may take
+ * @param roundRows a round takes no further batch once it has this many rows
+ * @param fileBytes a file ends once it has this many bytes
+ * @param packedBytes files smaller than this share an object
+ * @param fanIn how many neighbours of like size make a merge worth its cost
+ * @param keyCacheBytes for the keys of target files
+ * @param recentDeleteBytes a file's deletes move out of the log once they take this much there
+ * @param checkpointEntries the fewest entries between checkpoints
+ */
+public record Limits(
+        int parallelism,
+        long taskBytes,
+        long roundRows,
+        int fileBytes,
+        int packedBytes,
+        int fanIn,
+        long keyCacheBytes,
+        int recentDeleteBytes,
+        int checkpointEntries) {
+    private static final int MB = 1 << 20;
+
+    /** Merges take about half of the heap, and keys a quarter. */
+    public static Limits forHeap(long heapBytes, int cores) {
+        long taskBytes = Math.clamp(heapBytes / 12, 16L * MB, 384L * MB);
+        int fileBytes = (int) Math.min(taskBytes / 4, 64L * MB);
+        int parallelism = Math.clamp(heapBytes / 2 / (taskBytes + 3L * fileBytes), 1, cores);
+        return new Limits(parallelism, taskBytes, 24_000_000, fileBytes, MB, 8, heapBytes / 4, 2048, 64);
+    }
+
+    /** A file at least this large is not rewritten merely to have fewer files. */
+    public int settledBytes() {
+        return fileBytes / 8;
+    }
+}

@@ -1,0 +1,94 @@
+package io.tidewater.apply.work;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectInfo;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The means of one apply node. */
+public record Workbench(Environment environment, ObjectStore store, Limits limits) {
+    private static final int PARALLEL_REQUESTS = 48;
+
+    /** Runs a task that mostly computes for each item, {@link Limits#parallelism} at a time, and keeps their order. */
+    public <T, R> List<R> compute(List<T> items, Function<T, R> task) {
+        return run(items, task, limits.parallelism(), environment.cpu());
+    }
+
+    /** The same for tasks that mostly wait for the store. */
+    public <T, R> List<R> request(List<T> items, Function<T, R> task) {
+        return run(items, task, PARALLEL_REQUESTS, environment.io());
+    }
+
+    public Optional<byte[]> get(String key) {
+        return Retries.call(environment, () -> store.get(key));
+    }
+
+    public List<String> list(String prefix, String after, int limit) {
+        return Lists.transform(Retries.call(environment, () -> store.list(prefix, after, limit)), ObjectInfo::key);
+    }
+
+    /** If the key is taken, its object stays. */
+    public void create(String key, byte[] bytes) {
+        Retries.createUnique(environment, store, key, bytes);
+    }
+
+    public void delete(List<String> keys) {
+        request(
+                keys,
+                key -> Retries.call(environment, () -> {
+                    store.delete(key);
+                    return key;
+                }));
+    }
+
+    /** Waits for the result, or throws the failure itself. */
+    public <R> R join(CompletableFuture<R> future) {
+        while (!future.isDone()) {
+            environment.await(future, Duration.ofMinutes(1));
+        }
+        if (future.isCompletedExceptionally()) {
+            Throwables.throwIfUnchecked(future.exceptionNow());
+        }
+        return future.join();
+    }
+
+    /** The caller works too, so a busy pool slows it and cannot stop it. After a failure no further item starts. */
+    private <T, R> List<R> run(List<T> items, Function<T, R> task, int width, Executor helpers) {
+        List<CompletableFuture<R>> results =
+                items.stream().map(_ -> new CompletableFuture<R>()).toList();
+        AtomicInteger next = new AtomicInteger();
+        AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+        Runnable worker = () -> {
+            for (int i; (i = next.getAndIncrement()) < items.size(); ) {
+                try {
+                    if (failure.get() == null) {
+                        results.get(i).complete(task.apply(items.get(i)));
+                        continue;
+                    }
+                } catch (RuntimeException | Error e) {
+                    failure.compareAndSet(null, e);
+                }
+                results.get(i).completeExceptionally(requireNonNull(failure.get()));
+            }
+        };
+        for (int helper = 1; helper < Math.min(width, items.size()); helper++) {
+            helpers.execute(worker);
+        }
+        worker.run();
+        join(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+}
