@@ -37,7 +37,7 @@ public record Entry(long slot, UUID id, UUID predecessor, long epoch, UUID mirro
         return out.put(payload).putInt(checksum(out.array())).array();
     }
 
-    static Entry decode(String key, byte[] bytes) {
+    public static Entry decode(String key, byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         int end = bytes.length - Integer.BYTES;
         // Every format version keeps the magic number, the version and the closing checksum where they are.
