@@ -3,8 +3,6 @@ package io.tidewater.apply.changes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.work.Inputs;
@@ -156,7 +154,11 @@ public final class SegmentMerger {
             Keys blockKeys = encoding.keys(block);
             int last = block.size() - 1;
             boolean continues = blocks.hasNext()
-                    && blockKeys.compare(last, encoding.keys(requireNonNull(blocks.peek()).slice(0, 1)), 0) == 0;
+                    && blockKeys.compare(
+                                    last,
+                                    encoding.keys(requireNonNull(blocks.peek()).slice(0, 1)),
+                                    0)
+                            == 0;
             int[] plain =
                     new SortedChanges(blockKeys, (BytesVector) block.columns().getLast()).rowsOf(Segment.Kind.INSERTS);
             // An insert at the block's edge is not its key's only change if the next block has the key too.
