@@ -94,7 +94,7 @@ public final class SegmentMerger {
                 .mapToLong(segment -> segment.file().length())
                 .sum()));
 
-        Map<Pass, List<Step>> merged = new IdentityHashMap<>();
+        IdentityHashMap<Pass, List<Step>> merged = new IdentityHashMap<>();
         Iterator<List<Step>> outputs =
                 Iterables.concat(bench.compute(tasks, task -> run(task, draft))).iterator();
         tasks.forEach(task -> task.forEach(pass -> merged.put(pass, outputs.next())));
