@@ -55,7 +55,7 @@ public final class Inputs {
 
     private static List<List<DataFile>> neighbours(Stream<DataFile> files) {
         List<List<DataFile>> groups = new ArrayList<>();
-        for (DataFile file : files.sorted(Comparator.comparing(DataFile::object).thenComparing(DataFile::offset))
+        for (DataFile file : files.sorted(Comparator.comparing(DataFile::object).thenComparingLong(DataFile::offset))
                 .toList()) {
             DataFile previous = groups.isEmpty() ? file : groups.getLast().getLast();
             if (groups.isEmpty()
