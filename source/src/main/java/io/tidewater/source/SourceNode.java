@@ -128,7 +128,8 @@ public final class SourceNode implements Node {
         Map<String, Number> gauges = new TreeMap<>();
         ReplicaStatus status = status().orElseThrow();
         status.problems().forEach(problem -> problems.add(context.self().name() + " " + problem + "."));
-        Optional<Reign> reign = reign();
+        gauges.put("source_history_checked", history.matched() ? 1 : 0);
+Optional<Reign> reign = reign();
         reign.ifPresent(leader -> {
             Replica replica = leader.replica();
             gauges.put(Gauges.SOURCE_POSITION, replica.state().head().position());

@@ -68,13 +68,15 @@ record Sql(Connection connection) implements AutoCloseable {
         for (long id = firstId; id < firstId + rows; id++) {
             data.append(id)
                     .append('\t')
-                    .append(Long.toHexString(id * 0x9E3779B97F4A7C15L).repeat(6))
+                    .append(noteOf(id))
                     .append('\n');
         }
         copyIn("COPY " + table + " FROM STDIN", new StringReader(data.toString()));
     }
 
-    private static List<String> rows(ResultSet result) throws SQLException {
+    static String noteOf(long id) { return Long.toHexString(id * 0x9E3779B97F4A7C15L).repeat(6); }
+
+private static List<String> rows(ResultSet result) throws SQLException {
         List<String> rows = new ArrayList<>();
         while (result.next()) {
             StringJoiner row = new StringJoiner("|");

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Values for some of a row's columns: a SET clause, or one row of VALUES. */
-record Assignments(int[] positions, Operand[] values) {
+record Assignments(int[] positions, Operand[] values, List<Expression> expressions) {
     static Assignments bind(List<Assignment> assignments, Binder binder, Binder.Scope scope) {
         int[] positions = assignments.stream()
                 .map(Assignment::column)
@@ -26,10 +26,22 @@ record Assignments(int[] positions, Operand[] values) {
     static Assignments bind(int[] positions, List<Expression> expressions, Binder binder, Binder.Scope scope) {
         Operand[] values = new Operand[expressions.size()];
         Arrays.setAll(values, i -> binder.assigned(expressions.get(i), binder.column(positions[i]), scope));
-        return new Assignments(positions, values);
+        return new Assignments(positions, values, expressions);
     }
 
-    /** A copy of the row with these values in it. */
+    /** With the values that name no column worked out now: once, and so that a bad one fails even if no row matches. */
+Assignments withConstants(Execution run) {
+  Operand[] settled = values.clone();
+  for (int i = 0; i < settled.length; i++) {
+    if (!expressions.get(i).namesColumn()) {
+      Value value = values[i].value(run);
+      settled[i] = new Operand(values[i].type(), _ -> value);
+    }
+  }
+  return new Assignments(positions, settled, expressions);
+}
+
+/** A copy of the row with these values in it. */
     @Nullable
     Value[] applyTo(@Nullable Value[] row, Execution run) {
         @Nullable Value[] changed = row.clone();

@@ -11,14 +11,15 @@ record ChangePlan(
     @Override
     public Result run(Execution run) {
         TableWriter writer = new TableWriter(table, run);
-        long count = 0;
+        Assignments changes = assignments == null ? null : assignments.withConstants(run);
+long count = 0;
 
         try (Matches matches = new Matches(table, where, run)) {
             for (Version row = matches.nextLocked(); row != null; row = matches.nextLocked()) {
-                if (assignments == null) {
+                if (changes == null) {
                     writer.delete(row, run.row);
                 } else {
-                    writer.update(row, run.row, assignments.applyTo(run.row, run));
+                    writer.update(row, run.row, changes.applyTo(run.row, run));
                 }
                 count++;
             }

@@ -33,7 +33,12 @@ public record KeyRange(byte[] from, byte[] to) {
         return Arrays.compareUnsigned(from, to) >= 0;
     }
 
-    /** The least range that covers both. */
+    /** Whether all keys in the range start with the same so many bytes. */
+boolean hasOnePrefix(int length) {
+  return from.length >= length && Arrays.compareUnsigned(to, afterAllWith(Arrays.copyOf(from, length))) <= 0;
+}
+
+/** The least range that covers both. */
     public KeyRange span(KeyRange other) {
         return new KeyRange(
                 Arrays.compareUnsigned(from, other.from) <= 0 ? from : other.from,

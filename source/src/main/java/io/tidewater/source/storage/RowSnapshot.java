@@ -46,10 +46,7 @@ public final class RowSnapshot implements AutoCloseable {
     /** Whether one seek shows that the range holds nothing. It gives up rather than wade through deleted keys. */
     public boolean isSurelyEmpty(KeyRange range) {
         try (Slice end = new Slice(range.to());
-                ReadOptions bounded = new ReadOptions()
-                        .setSnapshot(snapshot)
-                        .setIterateUpperBound(end)
-                        .setMaxSkippableInternalKeys(100);
+                ReadOptions bounded = optionsFor(range, end).setMaxSkippableInternalKeys(100);
                 RocksIterator iterator = db.newIterator(bounded)) {
             iterator.seek(range.from());
             iterator.status();
@@ -74,7 +71,12 @@ public final class RowSnapshot implements AutoCloseable {
         onClose.run();
     }
 
-    /** Stands before the first key until {@link #next} is called. */
+    /** A range within one prefix lets the bloom filters skip the files that lack it. */
+private ReadOptions optionsFor(KeyRange range, Slice end) {
+  return new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(end).setTotalOrderSeek(!range.hasOnePrefix(RowStore.PREFIX_BYTES));
+}
+
+/** Stands before the first key until {@link #next} is called. */
     public final class Cursor implements AutoCloseable {
         private final Slice end;
         private final ReadOptions bounded;
@@ -84,7 +86,7 @@ public final class RowSnapshot implements AutoCloseable {
         private Cursor(KeyRange range, boolean cache) {
             start = range.from();
             end = new Slice(range.to());
-            bounded = new ReadOptions(true, cache).setSnapshot(snapshot).setIterateUpperBound(end);
+            bounded = optionsFor(range, end).setFillCache(cache);
             iterator = db.newIterator(bounded);
         }
 

@@ -29,7 +29,10 @@ import org.rocksdb.WriteOptions;
  * harmless, since no write depends on what it replaces.
  */
 public final class RowStore implements AutoCloseable {
-    private static final byte[] APPLIED_INDEX_KEY = {0, 0, 0, 0, 'a'};
+    /** The storage id and a first key column that is a long, or the start of a longer one. */
+static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
+
+private static final byte[] APPLIED_INDEX_KEY = {0, 0, 0, 0, 'a'};
     private static final long MIB = 1 << 20;
 
     static {
@@ -54,14 +57,14 @@ public final class RowStore implements AutoCloseable {
     private Options options() {
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
                 .setBlockCache(owned(new LRUCache(512 * MIB, 4)))
-                .setBlockSize(16 << 10)
+                .setBlockSize(8 << 10)
                 .setFilterPolicy(owned(new BloomFilter(10)))
                 // In the cache, so that native memory does not grow with the data.
                 .setCacheIndexAndFilterBlocks(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return owned(new Options())
                 .setCreateIfMissing(true)
-                .setTableFormatConfig(tables)
+                .setTableFormatConfig(tables).useCappedPrefixExtractor(PREFIX_BYTES)
                 // The writers of one log entry touch different keys, and snapshots are taken only between entries.
                 .setUnorderedWrite(true)
                 .setWriteBufferSize(128 * MIB)

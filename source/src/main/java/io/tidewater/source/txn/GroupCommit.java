@@ -38,7 +38,7 @@ final class GroupCommit {
 
     /** A large record comes with a block of its own, compressed by its sender. */
     private record Waiting(
-            LogRecord record, Span changes, @Nullable Block ownBlock, CompletableFuture<Long> done) {}
+            LogRecord record, Span changes, @Nullable Block ownBlock, CompletableFuture<Long> done, long sender) {}
 
     private final CommitLog log;
     private final Function<List<Block>, Entry> entryOf;
@@ -46,7 +46,8 @@ final class GroupCommit {
     private final Map<Long, CompletableFuture<Long>> inFlight = new ConcurrentHashMap<>();
     private final Thread thread =
             Thread.ofPlatform().daemon().name("source-group-commit").unstarted(this::run);
-    private long entriesSent;
+    private final Pace pace = new Pace();
+private long entriesSent;
     private volatile boolean idle;
     private volatile boolean entryWanted;
     private volatile boolean stopped;
@@ -67,7 +68,7 @@ final class GroupCommit {
      */
     long submit(LogRecord record, Span changes) {
         Block own = changes.length() >= BLOCK_BYTES ? Block.of(List.of(record), List.of(changes)) : null;
-        Waiting waiting = new Waiting(record, changes, own, new CompletableFuture<>());
+        Waiting waiting = new Waiting(record, changes, own, new CompletableFuture<>(), Thread.currentThread().threadId());
         queue.add(waiting);
         if (stopped) {
             refuseQueued();
@@ -116,7 +117,8 @@ final class GroupCommit {
                     LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
                 } else if (entryWanted || !queue.isEmpty()) {
                     entryWanted = false;
-                    sendEntry();
+pace.linger(queue::size);
+sendEntry();
                 } else {
                     idle = true;
                     if (queue.isEmpty()) {
@@ -135,6 +137,7 @@ final class GroupCommit {
         long bytes = 0;
         for (Waiting next; bytes < ENTRY_BYTES && (next = queue.poll()) != null; ) {
             group.add(next);
+pace.sent(next.sender());
             bytes += next.changes().length();
         }
         CompletableFuture<Long> applied = new CompletableFuture<>();

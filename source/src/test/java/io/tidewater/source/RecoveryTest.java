@@ -1,0 +1,264 @@
+package io.tidewater.source;
+
+import java.io.UncheckedIOException;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import io.tidewater.base.Environment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Gauges;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestNodes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts, failovers and bad disks. A node that stops here flushes nothing, so it is as if it had crashed. */
+class RecoveryTest {
+    private static final String TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, note text)";
+    /** Small enough that the log is purged behind snapshots in these tests. */
+    private static final Map<String, String> SHORT_LOG = Map.of("source.max_backlog", "40MB");
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
+    void largeTransactionsAndRestartsMatchAModel(long seed) throws Exception {
+        Random random = new Random(seed);
+        TreeMap<Long, String> committed = new TreeMap<>();
+        try (TestSource source = new TestSource(directory, 1, SHORT_LOG)) {
+            run(source, TABLE);
+            for (int round = 0; round < 10; round++) {
+                TreeMap<Long, String> mine = new TreeMap<>(committed);
+                try (Sql sql = source.connect()) {
+                    sql.run("BEGIN");
+                    for (int step = 0; step < 3; step++) {
+                        changeManyRows(sql, mine, random, round * 3 + step);
+                    }
+                    assertHolds(sql, mine);
+                    int ending = random.nextInt(5);
+                    if (ending > 0) {
+                        sql.run(ending == 1 ? "ROLLBACK" : "COMMIT");
+                    }
+                    committed = ending > 1 ? mine : committed;
+                    if (ending % 2 == 0) {
+                        restart(source, source.awaitLeader());
+                    }
+                }
+                try (Sql sql = source.connect()) {
+                    assertHolds(sql, committed);
+                }
+            }
+            Captured.assertEqualsSource(source);
+        }
+    }
+
+    private static void changeManyRows(Sql sql, TreeMap<Long, String> rows, Random random, int step) throws Exception {
+        long from = random.nextInt(30_000);
+        long to = from + random.nextInt(20_000);
+        Map<Long, String> range = rows.subMap(from, true, to, true);
+        if (random.nextInt(3) == 0) {
+            assertThat(sql.outcome("UPDATE t SET note = ? WHERE id BETWEEN ? AND ?", "step " + step, from, to))
+                    .isEqualTo("" + range.size());
+            range.replaceAll((_, _) -> "step " + step);
+            return;
+        }
+        assertThat(sql.outcome("DELETE FROM t WHERE id BETWEEN ? AND ?", from, to)).isEqualTo("" + range.size());
+        range.clear();
+        if (random.nextInt(4) > 0) {
+            sql.load("t", from, (int) (to - from));
+            for (long id = from; id < to; id++) {
+                rows.put(id, Sql.noteOf(id));
+            }
+        }
+    }
+
+    private static void assertHolds(Sql sql, Map<Long, String> rows) throws SQLException {
+        assertThat(sql.run("SELECT * FROM t"))
+                .isEqualTo(rows.entrySet().stream().map(row -> row.getKey() + "|" + row.getValue()).toList());
+    }
+
+    @Test
+    void failoversUnderTrafficKeepEveryAcknowledgedCommitAndNoRefusedOne() throws Exception {
+        Map<Long, Long> positions = new ConcurrentHashMap<>();
+        Set<Long> refused = ConcurrentHashMap.newKeySet();
+        AtomicLong ids = new AtomicLong();
+        AtomicBoolean stop = new AtomicBoolean();
+        try (TestSource source = new TestSource(directory, 3, SHORT_LOG)) {
+            run(source, TABLE);
+            try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int i = 0; i < 4; i++) {
+                    clients.execute(() -> write(source, stop, ids, positions, refused));
+                }
+                try {
+                    for (int failover = 0; failover < 2; failover++) {
+                        failOverWithAnOpenTransaction(source, positions);
+                    }
+                } finally {
+                    stop.set(true);
+                }
+            }
+            try (Sql sql = source.connect()) {
+                Set<Long> present = sql.run("SELECT id FROM t").stream().map(Long::valueOf).collect(Collectors.toSet());
+                assertThat(present).containsAll(positions.keySet()).noneMatch(refused::contains).allMatch(id -> id > 0);
+                assertThat(positions.values()).doesNotHaveDuplicates();
+                assertThat(source.gauge(Gauges.SOURCE_POSITION)).isEqualTo(present.size() + 1);
+            }
+            Captured.assertEqualsSource(source);
+        }
+    }
+
+    private static void failOverWithAnOpenTransaction(TestSource source, Map<Long, Long> positions) throws Exception {
+        NodeSpec leader = source.awaitLeader();
+        try (Sql open = source.connect()) {
+            open.run("BEGIN");
+            open.load("t", -30_000, 20_000);
+            source.stop(leader);
+        }
+        source.awaitLeader();
+        int before = positions.size();
+        Eventually.until("commits flow again", () -> positions.size() > before + 20);
+        source.start(leader);
+    }
+
+    private static void write(TestSource source, AtomicBoolean stop, AtomicLong ids, Map<Long, Long> positions, Set<Long> refused) {
+        while (!stop.get()) {
+            long id = 0;
+            try (Sql sql = source.connect()) {
+                while (!stop.get()) {
+                    id = ids.incrementAndGet();
+                    sql.run("INSERT INTO t VALUES (?, 'small')", id);
+                    positions.put(id, sql.commitPosition());
+                }
+            } catch (SQLException e) {
+                if ("25006".equals(e.getSQLState())) {
+                    refused.add(id);
+                }
+                Environment.SYSTEM.sleep(Duration.ofMillis(20));
+            }
+        }
+    }
+
+    @Test
+    void aWipedNodeGetsTheRetainedLogAndCanLeadWhileTheStoreIsAway() throws Exception {
+        try (TestSource source = new TestSource(directory, 3, SHORT_LOG)) {
+            run(source, TABLE);
+            NodeSpec first = source.awaitLeader();
+            List<NodeSpec> followers = new ArrayList<>(source.nodes());
+            followers.remove(first);
+            try (Sql follower = source.connect(followers.getFirst().address(), "")) {
+                assertThat(follower.outcome("SELECT * FROM t")).isEqualTo("!25006");
+                assertThat(follower.outcome("SHOW transaction_read_only")).isEqualTo("on");
+            }
+            try (Sql sql = source.connect()) {
+                for (int batch = 0; !hasSnapshot(first); batch++) {
+                    sql.load("t", batch * 50_000L, 50_000);
+                    source.awaitCaptured();
+                }
+                source.setStoreReachable(false);
+                sql.run("UPDATE t SET note = 'unpublished' WHERE id < 20000");
+            }
+            for (NodeSpec follower : followers) {
+                source.stop(follower);
+                TestNodes.wipe(follower.dataDir());
+                source.start(follower);
+                source.awaitLeader();
+            }
+            Eventually.until("both know that the history was checked", () -> followers.stream()
+                    .allMatch(follower -> source.report(follower).gauge("source_history_checked").orElse(0) == 1));
+            source.stop(first);
+            source.awaitLeader();
+            run(source, "DELETE FROM t WHERE id < 10");
+
+            source.setStoreReachable(true);
+            Captured.assertEqualsSource(source);
+        }
+    }
+
+    @Test
+    void aSourceFromAnOldOrEmptyDiskRefusesWrites() throws Exception {
+        try (TestSource source = new TestSource(directory)) {
+            NodeSpec node = source.awaitLeader();
+            run(source, TABLE);
+            source.stop(node);
+            TestNodes.copyDisk(node.dataDir(), directory.resolve("old"));
+            source.start(node);
+            source.awaitLeader();
+            run(source, "INSERT INTO t VALUES (1, 'only on the new disk')");
+            source.awaitCaptured();
+
+            source.stop(node);
+            TestNodes.copyDisk(directory.resolve("old"), node.dataDir());
+            assertRefusesAfterStart(source, node, "old disk");
+
+            source.stop(node);
+            TestNodes.wipe(node.dataDir());
+            assertRefusesAfterStart(source, node, "another database");
+        }
+    }
+
+    private static void assertRefusesAfterStart(TestSource source, NodeSpec node, String cause) throws SQLException {
+        source.start(node);
+        Eventually.until("the cause is named", () -> source.report(node).problems().toString().contains(cause));
+        try (Sql sql = source.connect()) {
+            assertThat(sql.outcome("CREATE TABLE other (id int PRIMARY KEY)")).isEqualTo("!57P03");
+        }
+    }
+
+    @Test
+    void aValueOfTheGreatestSizeSurvivesARestart() throws Exception {
+        byte[] value = new byte[64 << 20];
+        new Random(1).nextBytes(value);
+        try (TestSource source = new TestSource(directory)) {
+            try (Sql sql = source.connect()) {
+                sql.run("CREATE TABLE blobs (id int PRIMARY KEY, data bytea)");
+                sql.run("INSERT INTO blobs VALUES (1, ?)", value);
+                assertThat(sql.outcome("INSERT INTO blobs VALUES (2, ?)", new byte[value.length + 1])).isEqualTo("!54000");
+            }
+            restart(source, source.awaitLeader());
+            try (Sql sql = source.connect()) {
+                assertThat(sql.outcome("SELECT id FROM blobs WHERE data = ?", value)).isEqualTo("1");
+            }
+            Captured.assertEqualsSource(source);
+        }
+    }
+
+    private static boolean hasSnapshot(NodeSpec node) throws IOException {
+        try (Stream<Path> files = Files.walk(node.dataDir().resolve("consensus"))) {
+            return files.anyMatch(file -> file.endsWith("floor-state"));
+        } catch (UncheckedIOException fileVanished) {
+            return false;
+        }
+    }
+
+    private static void restart(TestSource source, NodeSpec node) {
+        source.stop(node);
+        source.start(node);
+        source.awaitLeader();
+    }
+
+    private static void run(TestSource source, String statement) throws SQLException {
+        try (Sql sql = source.connect()) {
+            sql.run(statement);
+        }
+    }
+}
