@@ -129,7 +129,7 @@ public final class SourceNode implements Node {
         ReplicaStatus status = status().orElseThrow();
         status.problems().forEach(problem -> problems.add(context.self().name() + " " + problem + "."));
         gauges.put("source_history_checked", history.matched() ? 1 : 0);
-Optional<Reign> reign = reign();
+        Optional<Reign> reign = reign();
         reign.ifPresent(leader -> {
             Replica replica = leader.replica();
             gauges.put(Gauges.SOURCE_POSITION, replica.state().head().position());

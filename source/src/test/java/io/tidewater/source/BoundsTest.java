@@ -32,7 +32,8 @@ class BoundsTest {
             }
             assertThat(rows).isGreaterThan(15);
             assertThat(sql.outcome(INSERT, rows, NOTE)).isEqualTo("!53000");
-            assertThat(source.report(source.awaitLeader()).problems()).anyMatch(problem -> problem.contains("source.max_backlog"));
+            assertThat(source.report(source.awaitLeader()).problems())
+                    .anyMatch(problem -> problem.contains("source.max_backlog"));
             admitted.run("COMMIT");
             assertThat(sql.number("SELECT count(*) FROM t")).isEqualTo(rows + 1);
 
@@ -69,7 +70,12 @@ class BoundsTest {
                 Sql sql = source.connect()) {
             sql.run(TABLE);
             sql.load("t", 0, 1000);
-            Eventually.until("the bound is reached", () -> source.report(source.awaitLeader()).problems().toString().contains("refuses"));
+            Eventually.until(
+                    "the bound is reached",
+                    () -> source.report(source.awaitLeader())
+                            .problems()
+                            .toString()
+                            .contains("refuses"));
             assertThat(sql.outcome(INSERT, -1, "one too many")).isEqualTo("!53000");
             assertThat(sql.number("SELECT count(*) FROM t")).isEqualTo(1000);
         }

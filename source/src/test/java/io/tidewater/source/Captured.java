@@ -35,17 +35,23 @@ final class Captured {
         Map<Integer, TableSchema> tables = new HashMap<>();
         Map<Integer, List<Step>> steps = new HashMap<>();
         long position = 0;
-        for (var link : Metalog.chain(source.bucket, Environment.SYSTEM, source.config.id()).read(1, Integer.MAX_VALUE)) {
+        for (var link : Metalog.chain(source.bucket, Environment.SYSTEM, source.config.id())
+                .read(1, Integer.MAX_VALUE)) {
             MetalogEntry entry = MetalogEntry.decode(link.payload());
             assertThat(entry.after()).isEqualTo(position);
             position = entry.through();
             for (SchemaChange change : entry.schemaChanges()) {
-                tables.compute(change.tableId(), (_, _) -> change instanceof SchemaChange.Define define ? define.table() : null);
+                tables.compute(
+                        change.tableId(),
+                        (_, _) -> change instanceof SchemaChange.Define define ? define.table() : null);
             }
-            entry.tables().forEach(table -> steps.computeIfAbsent(table.tableId(), _ -> new ArrayList<>()).addAll(table.steps()));
+            entry.tables()
+                    .forEach(table -> steps.computeIfAbsent(table.tableId(), _ -> new ArrayList<>())
+                            .addAll(table.steps()));
         }
         Map<String, RowDigest> digests = new TreeMap<>();
-        tables.forEach((id, table) -> digests.put(table.name(), replay(source, table, steps.getOrDefault(id, List.of()))));
+        tables.forEach((id, table) ->
+                digests.put(table.name(), replay(source, table, steps.getOrDefault(id, List.of()))));
         try (Sql sql = source.connect();
                 SourceSnapshot snapshot = SourceSnapshot.take(sql.connection())) {
             assertThat(position).isEqualTo(snapshot.position());
@@ -66,17 +72,23 @@ final class Captured {
         return rows.values().stream().reduce(RowDigest.EMPTY, RowDigest::plus);
     }
 
-    private static void replay(ParquetReader file, Segment segment, TableSchema table, Map<List<Value>, RowDigest> rows) {
+    private static void replay(
+            ParquetReader file, Segment segment, TableSchema table, Map<List<Value>, RowDigest> rows) {
         RowBlock values = file.readAll(table.columns());
-        var operations = (BytesVector) file.readAll(segment.resolve(List.of(ChangeColumns.OPERATION))).column(0);
+        var operations = (BytesVector)
+                file.readAll(segment.resolve(List.of(ChangeColumns.OPERATION))).column(0);
         RowWriter writer = new RowWriter();
         for (int i = 0; i < values.size(); i++) {
             int row = i;
-            List<Value> key = table.keyColumnIds().stream().map(id -> values.column(table.indexOf(id)).value(row)).toList();
+            List<Value> key = table.keyColumnIds().stream()
+                    .map(id -> values.column(table.indexOf(id)).value(row))
+                    .toList();
             writer.begin(table.columns().size());
             values.columns().forEach(column -> writer.add(column.value(row)));
             Operation operation = ChangeColumns.operation(operations, row);
-            RowDigest replaced = operation == Operation.DELETE ? rows.remove(key) : rows.put(key, RowDigest.of(table, writer.buffer(), 0));
+            RowDigest replaced = operation == Operation.DELETE
+                    ? rows.remove(key)
+                    : rows.put(key, RowDigest.of(table, writer.buffer(), 0));
             if ((replaced == null) != (operation == Operation.INSERT)) {
                 throw new AssertionError("%s of %s in %s does not fit".formatted(operation, key, table.name()));
             }

@@ -34,7 +34,7 @@ class PostgresDifferentialTest {
     @BeforeAll
     static void start(@TempDir Path directory) throws SQLException {
         postgres = TestPostgres.start(15);
-        
+
         theirs = new Sql(postgres.connect("postgres"));
         source = new TestSource(directory);
         ours = source.connect();
@@ -65,10 +65,12 @@ class PostgresDifferentialTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})
     void randomStatementsAgree(long seed) throws SQLException {
-        assertSame("ROLLBACK; DROP TABLE IF EXISTS p, q; CREATE TABLE p %1$s; CREATE TABLE q %1$s".formatted(RandomSql.COLUMNS));
+        assertSame("ROLLBACK; DROP TABLE IF EXISTS p, q; CREATE TABLE p %1$s; CREATE TABLE q %1$s"
+                .formatted(RandomSql.COLUMNS));
         RandomSql statements = new RandomSql(seed);
         for (int i = 0; i < 700; i++) {
-            // A statement that the driver has prepared fails, in both, when its columns change. This makes each one new.
+            // A statement that the driver has prepared fails, in both, when its columns change. This makes each one
+            // new.
             assertSame(statements.next() + " -- " + i);
         }
         assertSame("COMMIT");
@@ -77,7 +79,8 @@ class PostgresDifferentialTest {
 
     @Test
     void parametersAgreeInTextAndBinaryAndAcrossDdl() {
-        assertSame("CREATE TABLE bound (id bigint PRIMARY KEY, n numeric(8,2), r real, t varchar(9), d date, z timestamptz, u uuid, y bytea)");
+        assertSame(
+                "CREATE TABLE bound (id bigint PRIMARY KEY, n numeric(8,2), r real, t varchar(9), d date, z timestamptz, u uuid, y bytea)");
         for (int i = 0; i < 12; i++) {
             assertSame(
                     "INSERT INTO bound VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
@@ -100,11 +103,14 @@ class PostgresDifferentialTest {
     @ParameterizedTest
     @ValueSource(strings = {"(FORMAT csv, HEADER)", "(FORMAT csv, DELIMITER ';', NULL 'none')", "(FORMAT text)"})
     void copyReadsWhatPostgresWritesAndWritesTheSame(String options) throws SQLException, IOException {
-        assertSame("DROP TABLE IF EXISTS copied; CREATE TABLE copied (id int PRIMARY KEY, t text, y bytea, n int DEFAULT 4)");
-        theirs.run("INSERT INTO copied (id, t, y) VALUES (1, E'a,\"b\";\\n\\t\\\\', '\\x005c'), (2, '', NULL), (3, '\\.', ''), (4, 'none', NULL)");
+        assertSame(
+                "DROP TABLE IF EXISTS copied; CREATE TABLE copied (id int PRIMARY KEY, t text, y bytea, n int DEFAULT 4)");
+        theirs.run(
+                "INSERT INTO copied (id, t, y) VALUES (1, E'a,\"b\";\\n\\t\\\\', '\\x005c'), (2, '', NULL), (3, '\\.', ''), (4, 'none', NULL)");
         String data = theirs.copyOut("COPY copied (t, id, y) TO STDOUT " + options);
 
-        assertThat(ours.copyIn("COPY copied (t, id, y) FROM STDIN " + options, new StringReader(data))).isEqualTo(4);
+        assertThat(ours.copyIn("COPY copied (t, id, y) FROM STDIN " + options, new StringReader(data)))
+                .isEqualTo(4);
 
         for (String what : List.of("copied", "(SELECT t FROM copied WHERE id > 1)")) {
             String copy = "COPY " + what + " TO STDOUT " + options;

@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 
 /** Seeded statements on two small tables whose keys collide often. None depends on the order in which rows are visited. */
 final class RandomSql {
-    static final String COLUMNS = "(a smallint, b varchar(3), n numeric(6,2), x int NOT NULL DEFAULT 7, PRIMARY KEY (a, b))";
+    static final String COLUMNS =
+            "(a smallint, b varchar(3), n numeric(6,2), x int NOT NULL DEFAULT 7, PRIMARY KEY (a, b))";
 
     private final Random random;
 
@@ -26,9 +27,12 @@ final class RandomSql {
             case 10, 11, 12, 13 -> insert(table, 2);
             case 14 -> insert(table, 6);
             case 15, 16, 17, 18 -> insert(table, 8) + " ON CONFLICT DO NOTHING";
-            case 19, 20, 21 -> insert(table, 3) + " ON CONFLICT (b, a) DO UPDATE SET x = " + table + ".x + 1, n = excluded.n";
+            case 19, 20, 21 ->
+                insert(table, 3) + " ON CONFLICT (b, a) DO UPDATE SET x = " + table + ".x + 1, n = excluded.n";
             case 22, 23, 24, 25 -> "UPDATE %s SET n = n + %s, x = x - a%s".formatted(table, decimal(), where());
-            case 26, 27 -> "UPDATE %s SET a = %s, b = %s WHERE a = %s AND b = %s".formatted(table, whole(), text(), whole(), text());
+            case 26, 27 ->
+                "UPDATE %s SET a = %s, b = %s WHERE a = %s AND b = %s"
+                        .formatted(table, whole(), text(), whole(), text());
             case 28, 29, 30 -> "DELETE FROM " + table + where();
             case 31, 32 -> "SELECT count(*) FROM " + table + where();
             default -> "SELECT * FROM " + table + where() + " ORDER BY a, b";

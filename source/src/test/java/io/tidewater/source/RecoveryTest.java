@@ -1,19 +1,18 @@
 package io.tidewater.source;
 
-import java.io.UncheckedIOException;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import io.tidewater.base.Environment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +82,8 @@ class RecoveryTest {
             range.replaceAll((_, _) -> "step " + step);
             return;
         }
-        assertThat(sql.outcome("DELETE FROM t WHERE id BETWEEN ? AND ?", from, to)).isEqualTo("" + range.size());
+        assertThat(sql.outcome("DELETE FROM t WHERE id BETWEEN ? AND ?", from, to))
+                .isEqualTo("" + range.size());
         range.clear();
         if (random.nextInt(4) > 0) {
             sql.load("t", from, (int) (to - from));
@@ -94,7 +95,9 @@ class RecoveryTest {
 
     private static void assertHolds(Sql sql, Map<Long, String> rows) throws SQLException {
         assertThat(sql.run("SELECT * FROM t"))
-                .isEqualTo(rows.entrySet().stream().map(row -> row.getKey() + "|" + row.getValue()).toList());
+                .isEqualTo(rows.entrySet().stream()
+                        .map(row -> row.getKey() + "|" + row.getValue())
+                        .toList());
     }
 
     @Test
@@ -118,8 +121,12 @@ class RecoveryTest {
                 }
             }
             try (Sql sql = source.connect()) {
-                Set<Long> present = sql.run("SELECT id FROM t").stream().map(Long::valueOf).collect(Collectors.toSet());
-                assertThat(present).containsAll(positions.keySet()).noneMatch(refused::contains).allMatch(id -> id > 0);
+                Set<Long> present =
+                        sql.run("SELECT id FROM t").stream().map(Long::valueOf).collect(Collectors.toSet());
+                assertThat(present)
+                        .containsAll(positions.keySet())
+                        .noneMatch(refused::contains)
+                        .allMatch(id -> id > 0);
                 assertThat(positions.values()).doesNotHaveDuplicates();
                 assertThat(source.gauge(Gauges.SOURCE_POSITION)).isEqualTo(present.size() + 1);
             }
@@ -140,7 +147,8 @@ class RecoveryTest {
         source.start(leader);
     }
 
-    private static void write(TestSource source, AtomicBoolean stop, AtomicLong ids, Map<Long, Long> positions, Set<Long> refused) {
+    private static void write(
+            TestSource source, AtomicBoolean stop, AtomicLong ids, Map<Long, Long> positions, Set<Long> refused) {
         while (!stop.get()) {
             long id = 0;
             try (Sql sql = source.connect()) {
@@ -183,8 +191,13 @@ class RecoveryTest {
                 source.start(follower);
                 source.awaitLeader();
             }
-            Eventually.until("both know that the history was checked", () -> followers.stream()
-                    .allMatch(follower -> source.report(follower).gauge("source_history_checked").orElse(0) == 1));
+            Eventually.until(
+                    "both know that the history was checked",
+                    () -> followers.stream()
+                            .allMatch(follower -> source.report(follower)
+                                            .gauge("source_history_checked")
+                                            .orElse(0)
+                                    == 1));
             source.stop(first);
             source.awaitLeader();
             run(source, "DELETE FROM t WHERE id < 10");
@@ -218,7 +231,9 @@ class RecoveryTest {
 
     private static void assertRefusesAfterStart(TestSource source, NodeSpec node, String cause) throws SQLException {
         source.start(node);
-        Eventually.until("the cause is named", () -> source.report(node).problems().toString().contains(cause));
+        Eventually.until(
+                "the cause is named",
+                () -> source.report(node).problems().toString().contains(cause));
         try (Sql sql = source.connect()) {
             assertThat(sql.outcome("CREATE TABLE other (id int PRIMARY KEY)")).isEqualTo("!57P03");
         }
@@ -232,11 +247,13 @@ class RecoveryTest {
             try (Sql sql = source.connect()) {
                 sql.run("CREATE TABLE blobs (id int PRIMARY KEY, data bytea)");
                 sql.run("INSERT INTO blobs VALUES (1, ?)", value);
-                assertThat(sql.outcome("INSERT INTO blobs VALUES (2, ?)", new byte[value.length + 1])).isEqualTo("!54000");
+                assertThat(sql.outcome("INSERT INTO blobs VALUES (2, ?)", new byte[value.length + 1]))
+                        .isEqualTo("!54000");
             }
             restart(source, source.awaitLeader());
             try (Sql sql = source.connect()) {
-                assertThat(sql.outcome("SELECT id FROM blobs WHERE data = ?", value)).isEqualTo("1");
+                assertThat(sql.outcome("SELECT id FROM blobs WHERE data = ?", value))
+                        .isEqualTo("1");
             }
             Captured.assertEqualsSource(source);
         }

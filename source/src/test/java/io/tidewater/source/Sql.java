@@ -66,17 +66,16 @@ record Sql(Connection connection) implements AutoCloseable {
     void load(String table, long firstId, int rows) throws SQLException, IOException {
         StringBuilder data = new StringBuilder();
         for (long id = firstId; id < firstId + rows; id++) {
-            data.append(id)
-                    .append('\t')
-                    .append(noteOf(id))
-                    .append('\n');
+            data.append(id).append('\t').append(noteOf(id)).append('\n');
         }
         copyIn("COPY " + table + " FROM STDIN", new StringReader(data.toString()));
     }
 
-    static String noteOf(long id) { return Long.toHexString(id * 0x9E3779B97F4A7C15L).repeat(6); }
+    static String noteOf(long id) {
+        return Long.toHexString(id * 0x9E3779B97F4A7C15L).repeat(6);
+    }
 
-private static List<String> rows(ResultSet result) throws SQLException {
+    private static List<String> rows(ResultSet result) throws SQLException {
         List<String> rows = new ArrayList<>();
         while (result.next()) {
             StringJoiner row = new StringJoiner("|");

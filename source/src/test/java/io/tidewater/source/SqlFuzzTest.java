@@ -48,7 +48,10 @@ class SqlFuzzTest {
             corpus.forEach(sql::outcome);
             for (int i = 0; i < 8_000; i++) {
                 String statement = mangled(random);
-                assertThat(sql.outcome(statement)).as(statement).doesNotStartWith("!XX").doesNotStartWith("!08");
+                assertThat(sql.outcome(statement))
+                        .as(statement)
+                        .doesNotStartWith("!XX")
+                        .doesNotStartWith("!08");
                 sql.outcome("ROLLBACK");
             }
             Captured.assertEqualsSource(source);
@@ -80,6 +83,7 @@ class SqlFuzzTest {
 
     private List<String> words(Random random) {
         String statement = corpus.get(random.nextInt(corpus.size()));
-        return new ArrayList<>(List.of(statement.replaceAll("([(),])", " $1 ").trim().split(" +", -1)));
+        return new ArrayList<>(
+                List.of(statement.replaceAll("([(),])", " $1 ").trim().split(" +", -1)));
     }
 }

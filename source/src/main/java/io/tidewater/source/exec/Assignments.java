@@ -30,18 +30,18 @@ record Assignments(int[] positions, Operand[] values, List<Expression> expressio
     }
 
     /** With the values that name no column worked out now: once, and so that a bad one fails even if no row matches. */
-Assignments withConstants(Execution run) {
-  Operand[] settled = values.clone();
-  for (int i = 0; i < settled.length; i++) {
-    if (!expressions.get(i).namesColumn()) {
-      Value value = values[i].value(run);
-      settled[i] = new Operand(values[i].type(), _ -> value);
+    Assignments withConstants(Execution run) {
+        Operand[] settled = values.clone();
+        for (int i = 0; i < settled.length; i++) {
+            if (!expressions.get(i).namesColumn()) {
+                Value value = values[i].value(run);
+                settled[i] = new Operand(values[i].type(), _ -> value);
+            }
+        }
+        return new Assignments(positions, settled, expressions);
     }
-  }
-  return new Assignments(positions, settled, expressions);
-}
 
-/** A copy of the row with these values in it. */
+    /** A copy of the row with these values in it. */
     @Nullable
     Value[] applyTo(@Nullable Value[] row, Execution run) {
         @Nullable Value[] changed = row.clone();

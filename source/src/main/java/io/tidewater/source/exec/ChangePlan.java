@@ -12,7 +12,7 @@ record ChangePlan(
     public Result run(Execution run) {
         TableWriter writer = new TableWriter(table, run);
         Assignments changes = assignments == null ? null : assignments.withConstants(run);
-long count = 0;
+        long count = 0;
 
         try (Matches matches = new Matches(table, where, run)) {
             for (Version row = matches.nextLocked(); row != null; row = matches.nextLocked()) {

@@ -7,16 +7,17 @@ import org.jspecify.annotations.Nullable;
 /** A value in a statement, before names and types are resolved. */
 public sealed interface Expression {
     default boolean namesColumn() {
- return switch (this) {
-  case ColumnName _ -> true;
-  case Cast cast -> cast.operand().namesColumn();
-  case Negation negation -> negation.operand().namesColumn();
-  case Arithmetic arithmetic -> arithmetic.left().namesColumn() || arithmetic.right().namesColumn();
-  default -> false;
- };
-}
+        return switch (this) {
+            case ColumnName _ -> true;
+            case Cast cast -> cast.operand().namesColumn();
+            case Negation negation -> negation.operand().namesColumn();
+            case Arithmetic arithmetic ->
+                arithmetic.left().namesColumn() || arithmetic.right().namesColumn();
+            default -> false;
+        };
+    }
 
-/** A quoted string and NULL have the type unknown. */
+    /** A quoted string and NULL have the type unknown. */
     record Literal(@Nullable String text, PgType type) implements Expression {}
 
     /** Counted from 0. */

@@ -34,11 +34,11 @@ public record KeyRange(byte[] from, byte[] to) {
     }
 
     /** Whether all keys in the range start with the same so many bytes. */
-boolean hasOnePrefix(int length) {
-  return from.length >= length && Arrays.compareUnsigned(to, afterAllWith(Arrays.copyOf(from, length))) <= 0;
-}
+    boolean hasOnePrefix(int length) {
+        return from.length >= length && Arrays.compareUnsigned(to, afterAllWith(Arrays.copyOf(from, length))) <= 0;
+    }
 
-/** The least range that covers both. */
+    /** The least range that covers both. */
     public KeyRange span(KeyRange other) {
         return new KeyRange(
                 Arrays.compareUnsigned(from, other.from) <= 0 ? from : other.from,

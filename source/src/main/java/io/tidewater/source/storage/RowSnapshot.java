@@ -72,11 +72,14 @@ public final class RowSnapshot implements AutoCloseable {
     }
 
     /** A range within one prefix lets the bloom filters skip the files that lack it. */
-private ReadOptions optionsFor(KeyRange range, Slice end) {
-  return new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(end).setTotalOrderSeek(!range.hasOnePrefix(RowStore.PREFIX_BYTES));
-}
+    private ReadOptions optionsFor(KeyRange range, Slice end) {
+        return new ReadOptions()
+                .setSnapshot(snapshot)
+                .setIterateUpperBound(end)
+                .setTotalOrderSeek(!range.hasOnePrefix(RowStore.PREFIX_BYTES));
+    }
 
-/** Stands before the first key until {@link #next} is called. */
+    /** Stands before the first key until {@link #next} is called. */
     public final class Cursor implements AutoCloseable {
         private final Slice end;
         private final ReadOptions bounded;

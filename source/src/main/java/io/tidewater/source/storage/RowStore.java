@@ -30,9 +30,9 @@ import org.rocksdb.WriteOptions;
  */
 public final class RowStore implements AutoCloseable {
     /** The storage id and a first key column that is a long, or the start of a longer one. */
-static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
+    static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
 
-private static final byte[] APPLIED_INDEX_KEY = {0, 0, 0, 0, 'a'};
+    private static final byte[] APPLIED_INDEX_KEY = {0, 0, 0, 0, 'a'};
     private static final long MIB = 1 << 20;
 
     static {
@@ -64,7 +64,8 @@ private static final byte[] APPLIED_INDEX_KEY = {0, 0, 0, 0, 'a'};
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return owned(new Options())
                 .setCreateIfMissing(true)
-                .setTableFormatConfig(tables).useCappedPrefixExtractor(PREFIX_BYTES)
+                .setTableFormatConfig(tables)
+                .useCappedPrefixExtractor(PREFIX_BYTES)
                 // The writers of one log entry touch different keys, and snapshots are taken only between entries.
                 .setUnorderedWrite(true)
                 .setWriteBufferSize(128 * MIB)

@@ -47,7 +47,7 @@ final class GroupCommit {
     private final Thread thread =
             Thread.ofPlatform().daemon().name("source-group-commit").unstarted(this::run);
     private final Pace pace = new Pace();
-private long entriesSent;
+    private long entriesSent;
     private volatile boolean idle;
     private volatile boolean entryWanted;
     private volatile boolean stopped;
@@ -68,7 +68,12 @@ private long entriesSent;
      */
     long submit(LogRecord record, Span changes) {
         Block own = changes.length() >= BLOCK_BYTES ? Block.of(List.of(record), List.of(changes)) : null;
-        Waiting waiting = new Waiting(record, changes, own, new CompletableFuture<>(), Thread.currentThread().threadId());
+        Waiting waiting = new Waiting(
+                record,
+                changes,
+                own,
+                new CompletableFuture<>(),
+                Thread.currentThread().threadId());
         queue.add(waiting);
         if (stopped) {
             refuseQueued();
@@ -117,8 +122,8 @@ private long entriesSent;
                     LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
                 } else if (entryWanted || !queue.isEmpty()) {
                     entryWanted = false;
-pace.linger(queue::size);
-sendEntry();
+                    pace.linger(queue::size);
+                    sendEntry();
                 } else {
                     idle = true;
                     if (queue.isEmpty()) {
@@ -137,7 +142,7 @@ sendEntry();
         long bytes = 0;
         for (Waiting next; bytes < ENTRY_BYTES && (next = queue.poll()) != null; ) {
             group.add(next);
-pace.sent(next.sender());
+            pace.sent(next.sender());
             bytes += next.changes().length();
         }
         CompletableFuture<Long> applied = new CompletableFuture<>();

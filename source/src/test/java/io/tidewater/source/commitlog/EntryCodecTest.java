@@ -20,7 +20,13 @@ import org.junit.jupiter.api.Test;
 
 class EntryCodecTest {
     private static final Table TABLE = Table.empty(
-            new TableSchema(1, 1, "public", "t", List.of(new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), false)), List.of(1)),
+            new TableSchema(
+                    1,
+                    1,
+                    "public",
+                    "t",
+                    List.of(new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), false)),
+                    List.of(1)),
             1);
     private static final Span CHANGES = ChangeCodec.encode(
             List.of(
@@ -61,7 +67,10 @@ class EntryCodecTest {
         for (int i = 0; i < 20_000; i++) {
             try {
                 rowsOf(mangled(ENTRY, ENTRY.length - Integer.BYTES, random).toChecksummedBytes());
-                ChangeCodec.decode(Span.of(mangled(CHANGES.array(), CHANGES.length(), random).toByteArray()), (_, _, _, _) -> {});
+                ChangeCodec.decode(
+                        Span.of(mangled(CHANGES.array(), CHANGES.length(), random)
+                                .toByteArray()),
+                        (_, _, _, _) -> {});
             } catch (CorruptDataException e) {
                 corrupt++;
             }
@@ -73,13 +82,15 @@ class EntryCodecTest {
     void anEntryThatItsLeaderDidNotFinishIsDropped() {
         byte[] noise = new byte[2 * Fragments.MAX_FRAGMENT_BYTES];
         new Random(1).nextBytes(noise);
-        List<ByteBuffer> large = Fragments.split(
-                new Entry.Batch(1, 0, false, List.of(Block.of(List.of(new LogRecord.Abort(1)), List.of(Span.of(noise))))));
+        List<ByteBuffer> large = Fragments.split(new Entry.Batch(
+                1, 0, false, List.of(Block.of(List.of(new LogRecord.Abort(1)), List.of(Span.of(noise))))));
         Fragments fragments = new Fragments();
 
         assertThat(fragments.add(1, large.getFirst())).isNull();
-        assertThat(fragments.add(2, Fragments.split(new Entry.Takeover("x")).getFirst())).isEqualTo(new Entry.Takeover("x"));
-        assertThat(large.stream().map(fragment -> fragments.add(2, fragment) != null)).containsExactly(false, false, true);
+        assertThat(fragments.add(2, Fragments.split(new Entry.Takeover("x")).getFirst()))
+                .isEqualTo(new Entry.Takeover("x"));
+        assertThat(large.stream().map(fragment -> fragments.add(2, fragment) != null))
+                .containsExactly(false, false, true);
     }
 
     private static ByteOutput mangled(byte[] bytes, int length, Random random) {
@@ -92,10 +103,11 @@ class EntryCodecTest {
     private static List<String> rowsOf(byte[] entry) {
         List<String> rows = new ArrayList<>();
         if (EntryCodec.decode(entry) instanceof Entry.Batch batch) {
-            batch.blocks().forEach(block -> block.forEach((_, changes) -> ChangeCodec.decode(
-                    changes,
-                    (operation, key, row, committed) ->
-                            rows.add("%s %d %d %d".formatted(operation, key.length(), row.length(), committed.length())))));
+            batch.blocks()
+                    .forEach(block -> block.forEach((_, changes) -> ChangeCodec.decode(
+                            changes,
+                            (operation, key, row, committed) -> rows.add("%s %d %d %d"
+                                    .formatted(operation, key.length(), row.length(), committed.length())))));
         }
         return rows;
     }
