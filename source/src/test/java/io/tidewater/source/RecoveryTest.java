@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -72,7 +73,8 @@ class RecoveryTest {
         }
     }
 
-    private static void changeManyRows(Sql sql, TreeMap<Long, String> rows, Random random, int step) throws Exception {
+    private static void changeManyRows(Sql sql, NavigableMap<Long, String> rows, Random random, int step)
+            throws Exception {
         long from = random.nextInt(30_000);
         long to = from + random.nextInt(20_000);
         Map<Long, String> range = rows.subMap(from, true, to, true);

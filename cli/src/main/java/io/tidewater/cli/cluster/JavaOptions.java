@@ -18,6 +18,19 @@ public final class JavaOptions {
     /** The rest is for RocksDB, DuckDB and the page cache. */
     private static final double HEAP_SHARE_OF_MEMORY = 0.6;
 
+    private static final List<String> SOURCE_OPTIONS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:+UseCompactObjectHeaders",
+            // Log entries and capture's buffers are megabytes. In a tight heap of small regions, each starts a marking
+            // cycle.
+            "-XX:G1HeapRegionSize=8m",
+            "-XX:MinHeapFreeRatio=80",
+            "-XX:MaxHeapFreeRatio=95",
+            // With a carrier for each core of a large machine, most are idle, and waking them costs more than the work.
+            "-Djdk.virtualThreadScheduler.parallelism="
+                    + Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12));
+
     /** @param weight its claim on the host's memory, beside the other nodes there */
     private record Needs(Setting<OptionalLong> heap, int weight, long maxUsefulHeap, List<String> options) {}
 
@@ -40,8 +53,7 @@ public final class JavaOptions {
         return switch (role) {
             case STORE ->
                 new Needs(Settings.STORE_HEAP, 1, 2048 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
-            case SOURCE ->
-                new Needs(Settings.SOURCE_HEAP, 3, 4096 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+            case SOURCE -> new Needs(Settings.SOURCE_HEAP, 3, 4096 * MB, SOURCE_OPTIONS);
             case CAPTURE -> new Needs(Settings.CAPTURE_HEAP, 3, 4096 * MB, List.of("-XX:+UseParallelGC"));
             case APPLY -> new Needs(Settings.APPLY_HEAP, 3, 8192 * MB, List.of("-XX:+UseG1GC"));
             case QUERY ->

@@ -2,6 +2,7 @@ package io.tidewater.source.storage;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
@@ -41,6 +42,19 @@ public final class RowSnapshot implements AutoCloseable {
     /** The same for a long range, without pushing hot blocks out of the cache. */
     public Cursor scanOnce(KeyRange range) {
         return new Cursor(range, false);
+    }
+
+    public Optional<byte[]> lastKey(KeyRange range) {
+        try (Slice start = new Slice(range.from());
+                Slice end = new Slice(range.to());
+                ReadOptions bounded = optionsFor(range, end).setIterateLowerBound(start);
+                RocksIterator iterator = db.newIterator(bounded)) {
+            iterator.seekToLast();
+            iterator.status();
+            return iterator.isValid() ? Optional.of(iterator.key()) : Optional.empty();
+        } catch (RocksDBException e) {
+            throw new StorageException(e);
+        }
     }
 
     /** Whether one seek shows that the range holds nothing. It gives up rather than wade through deleted keys. */

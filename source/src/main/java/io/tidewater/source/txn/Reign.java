@@ -31,6 +31,7 @@ public final class Reign {
     final TableLocks tableLocks = new TableLocks();
     final Contention contention = new Contention();
     final KeyMoves keyMoves = new KeyMoves();
+    final KeyCeilings ceilings;
     final GroupCommit groupCommit;
     /** The open transactions that have chunks in the log. */
     final Map<Long, Transaction> chunked = new ConcurrentHashMap<>();
@@ -48,6 +49,7 @@ public final class Reign {
     public Reign(Replica replica, CommitLog log, Bounds bounds, Environment environment) {
         this.replica = replica;
         this.log = log;
+        ceilings = new KeyCeilings(replica);
         this.bounds = bounds;
         this.environment = environment;
 

@@ -10,6 +10,7 @@ import io.tidewater.source.lock.DeadlockException;
 import io.tidewater.source.lock.Locker;
 import io.tidewater.source.lock.RowLocks;
 import io.tidewater.source.replica.View;
+import io.tidewater.source.schema.CatalogChange;
 import io.tidewater.source.schema.RowCodec;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.storage.KeyRange;
@@ -146,6 +147,9 @@ public final class Transaction {
         }
         while (true) {
             acquire(key);
+            if (reign.ceilings.isAboveAll(key)) {
+                return Version.absent(key);
+            }
             Version found;
             try (View view = reign.replica.view()) {
                 found = Version.stored(key, view.rows().get(key), view, id);
@@ -204,15 +208,19 @@ public final class Transaction {
             least = Arrays.compareUnsigned(key, least) < 0 ? key : least;
             greatest = Arrays.compareUnsigned(key, greatest) > 0 ? key : greatest;
         }
-        try (View view = reign.replica.view()) {
-            if (fresh && view.rows().isSurelyEmpty(KeyRange.closed(least, greatest))) {
-                return true;
-            }
+        if (fresh && (reign.ceilings.isAboveAll(least) || isSurelyEmpty(KeyRange.closed(least, greatest)))) {
+            return true;
         }
         while (rowLocks.size() > lockedBefore) {
             rowLocks.removeLast().release();
         }
         return false;
+    }
+
+    private boolean isSurelyEmpty(KeyRange range) {
+        try (View view = reign.replica.view()) {
+            return view.rows().isSurelyEmpty(range);
+        }
     }
 
     /** Gives back the lock that was just taken on a key, if this transaction has no change there to protect. */
@@ -259,8 +267,10 @@ public final class Transaction {
             endLock = rowLocks.removeLast();
             reign.chunked.put(id, this);
         }
+        List<KeyRange> written = writes.spans();
         try {
             reign.groupCommit.submit(writes.chunkRecord(id), writes.drain(true));
+            written.forEach(reign.ceilings::raise);
         } catch (PgException e) {
             // Whatever became of the chunk, the next reign rolls this transaction back.
             throw Reign.lostLead();
@@ -280,12 +290,15 @@ public final class Transaction {
                 return OptionalLong.empty();
             }
             reign.throttle();
+            List<KeyRange> written = writes.spans();
+            CatalogChange ddl = catalog.change();
             Span changes = writes.drain(false);
             if (moves != null) {
                 reign.keyMoves.add(moves);
             }
-            long position =
-                    reign.groupCommit.submit(new LogRecord.Commit(id, writes.digest(), catalog.change()), changes);
+            long position = reign.groupCommit.submit(new LogRecord.Commit(id, writes.digest(), ddl), changes);
+            written.forEach(reign.ceilings::raise);
+            ddl.deadStorage().forEach(reign.ceilings::forget);
             if (moves != null) {
                 moves.committedAt(position);
             }

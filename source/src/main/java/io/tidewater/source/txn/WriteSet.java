@@ -61,16 +61,23 @@ final class WriteSet {
         return (int) digest.getValue();
     }
 
-    /** The record for the changes that are about to be drained, and all earlier ones. */
-    LogRecord.Chunk chunkRecord(long transaction) {
+    /** For each table with changed rows, the range that covers their keys. */
+    List<KeyRange> spans() {
+        List<KeyRange> spans = new ArrayList<>();
         for (byte[] first = latest.isEmpty() ? null : latest.firstKey(); first != null; ) {
             byte[] nextStorage = Ints.toByteArray(Ints.fromByteArray(first) + 1);
-            cover(writtenByStorage, first, latest.lowerKey(nextStorage));
+            spans.add(KeyRange.closed(first, latest.lowerKey(nextStorage)));
             first = latest.ceilingKey(nextStorage);
         }
+        return spans;
+    }
+
+    /** The record for the changes that are about to be drained, and all earlier ones. */
+    LogRecord.Chunk chunkRecord(long transaction) {
+        spans().forEach(span -> cover(writtenByStorage, span));
         for (Change change : changes) {
             if (change instanceof Change.Row row && row.operation() == Operation.DELETE) {
-                cover(deletedByStorage, row.key(), row.key());
+                cover(deletedByStorage, KeyRange.closed(row.key(), row.key()));
             }
         }
         return new LogRecord.Chunk(
@@ -91,7 +98,7 @@ final class WriteSet {
         heapBytes = 0;
     }
 
-    private static void cover(Map<Integer, KeyRange> ranges, byte[] first, byte[] last) {
-        ranges.merge(Ints.fromByteArray(first), KeyRange.closed(first, last), KeyRange::span);
+    private static void cover(Map<Integer, KeyRange> ranges, KeyRange range) {
+        ranges.merge(Ints.fromByteArray(range.from()), range, KeyRange::span);
     }
 }

@@ -1,0 +1,56 @@
+package io.tidewater.source.txn;
+
+import com.google.common.primitives.Ints;
+import io.tidewater.source.replica.Replica;
+import io.tidewater.source.replica.View;
+import io.tidewater.source.schema.Table;
+import io.tidewater.source.storage.KeyRange;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * For each table, a bound above all its stored keys, so that inserting ascending keys reads nothing from storage.
+ *
+ * <p>A writer raises the bound after its rows are stored but before it releases their locks. So whoever holds the lock on
+ * a key at or above the bound knows that the key is free. Raising it no earlier lets concurrent writers, whose keys arrive
+ * slightly out of order, all stay above it.
+ */
+final class KeyCeilings {
+    private final Replica replica;
+    private final Map<Integer, AtomicReference<byte[]>> byStorage = new ConcurrentHashMap<>();
+
+    KeyCeilings(Replica replica) {
+        this.replica = replica;
+    }
+
+    /** Every key is asked about before it is first written, so a bound is in place before it needs raising. */
+    boolean isAboveAll(byte[] key) {
+        int storageId = Ints.fromByteArray(key);
+        AtomicReference<byte[]> ceiling = byStorage.get(storageId);
+        if (ceiling == null) {
+            ceiling = byStorage.computeIfAbsent(storageId, this::find);
+        }
+        return Arrays.compareUnsigned(key, ceiling.get()) >= 0;
+    }
+
+    void raise(KeyRange written) {
+        AtomicReference<byte[]> ceiling = byStorage.get(Ints.fromByteArray(written.from()));
+        if (ceiling != null) {
+            ceiling.accumulateAndGet(written.to(), (a, b) -> Arrays.compareUnsigned(a, b) >= 0 ? a : b);
+        }
+    }
+
+    void forget(int storageId) {
+        byStorage.remove(storageId);
+    }
+
+    private AtomicReference<byte[]> find(int storageId) {
+        KeyRange range = Table.rangeOf(storageId);
+        try (View view = replica.view()) {
+            return new AtomicReference<>(
+                    view.rows().lastKey(range).map(KeyRange::justAfter).orElse(range.from()));
+        }
+    }
+}
