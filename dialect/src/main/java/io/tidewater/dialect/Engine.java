@@ -1,8 +1,13 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.function.FunctionTable;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.render.Carriers;
+import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a DuckDB instance needs in order to run translations. */
 public final class Engine {
@@ -10,15 +15,35 @@ public final class Engine {
 
     /** Statements to run once on the instance, after its {@link #functions} are registered. */
     public static List<String> setUp() {
-        return List.of();
+        return List.of(
+                "SET GLOBAL scalar_subquery_error_on_multiple_rows = true",
+                "SET GLOBAL ieee_floating_point_ops = true");
     }
 
     public static List<JavaFunction> functions() {
-        return List.of();
+        return FunctionTable.exports().stream()
+                .map(export -> new JavaFunction(
+                        export.operation().name(),
+                        export.parameters().stream().map(Carriers::of).toList(),
+                        Carriers.of(export.result()),
+                        carried -> call(export, carried)))
+                .toList();
     }
 
     /** The error that PostgreSQL would have raised in place of the engine's. */
     public static PgException error(String message) {
-        return new PgException(SqlState.INTERNAL_ERROR, message);
+        return EngineErrors.translate(message);
+    }
+
+    private static @Nullable Object call(FunctionTable.Export export, Object[] carried) {
+        try {
+            var arguments = new Operation.Arguments(
+                    carried.length,
+                    i -> Carriers.read(carried[i], export.parameters().get(i)));
+            Object result = Evaluator.run(export.operation(), arguments, export.result());
+            return result == null ? null : Carriers.write(result, export.result());
+        } catch (PgException e) {
+            throw new IllegalArgumentException(EngineErrors.carry(e), e);
+        }
     }
 }

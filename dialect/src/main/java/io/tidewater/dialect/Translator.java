@@ -1,8 +1,21 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.analysis.Analysis;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.pushdown.Pushdown;
+import io.tidewater.dialect.pushdown.ScanHints;
+import io.tidewater.dialect.render.Carriers;
+import io.tidewater.dialect.render.PlanWriter;
+import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Translates one PostgreSQL query into a DuckDB query with the same answer, or says why it cannot. */
 public final class Translator {
@@ -13,9 +26,42 @@ public final class Translator {
      * @throws PgException with PostgreSQL's SQLSTATE, or 0A000 for what is not known to give PostgreSQL's answer
      */
     public static Translation translate(String sql, List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
-        if (!sql.isEmpty()) {
-            throw PgException.unsupported("SELECT");
+        try {
+            return translate(Analysis.of(Parser.query(sql), parameterOids, zone, catalog));
+        } catch (StackOverflowError e) {
+            throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", e);
         }
-        return new Translation(sql, List.of(), List.of(), List.of(), false, _ -> new Binding(List.of(), List.of()));
+    }
+
+    private static Translation translate(Analysis.Result query) {
+        var writer = new PlanWriter();
+        String sql = writer.whole(query.plan());
+        List<Plan.Scan> scans = writer.scans();
+        List<ScanHints> hints = Pushdown.of(query.plan(), scans);
+        List<ScanPlan> scanPlans = IntStream.range(0, scans.size())
+                .mapToObj(i -> new ScanPlan(
+                        i,
+                        scans.get(i).table(),
+                        writer.outputs(scans.get(i)),
+                        hints.get(i).semiJoins()))
+                .toList();
+        List<Expr> parameters = writer.parameters();
+        return new Translation(
+                sql,
+                query.parameterTypes(),
+                query.columns(),
+                scanPlans,
+                writer.isVolatile(),
+                execution -> bind(Evaluator.of(execution), parameters, hints));
+    }
+
+    private static Binding bind(Evaluator evaluator, List<Expr> parameters, List<ScanHints> hints) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (Expr parameter : parameters) {
+            Object value = evaluator.value(parameter);
+            values.add(value == null ? null : Carriers.write(value, parameter.type()));
+        }
+        return new Binding(
+                values, hints.stream().map(scan -> scan.bind(evaluator)).toList());
     }
 }

@@ -29,6 +29,7 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
     public static final SqlType TIMESTAMP = of(Kind.TIMESTAMP);
     public static final SqlType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
     public static final SqlType INTERVAL = of(Kind.INTERVAL);
+    public static final SqlType JSON = of(Kind.JSON);
 
     /** The size of the header that PostgreSQL counts into a type modifier. */
     private static final int HEADER = 4;
@@ -79,12 +80,22 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
 
     /** Reads a name as {@code format_type} prints it, or {@code enum <name>}. An unknown one is opaque. */
     public static SqlType parse(String name) {
-        return TypeNames.parse(name);
+        return SqlTypes.parse(name);
     }
 
     /** Arrays hold their elements without modifiers. */
     public SqlType array() {
-        return new SqlType(Kind.ARRAY, 0, 0, List.of(new Field("", kind == Kind.RECORD ? this : plain())), "");
+        return plain().list();
+    }
+
+    /** An array that keeps this type's modifiers. Only the steps of a rewrite use it. */
+    public SqlType list() {
+        return new SqlType(Kind.ARRAY, 0, 0, List.of(new Field("", this)), "");
+    }
+
+    /** An array that counts from 0, and prints with spaces, as those of the catalogs do. */
+    public SqlType vector(String vectorName) {
+        return new SqlType(Kind.ARRAY, 0, 0, array().members, vectorName);
     }
 
     public SqlType element() {
@@ -135,7 +146,7 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
 
     public int oid() {
         if (isVector()) {
-            return element().is(Kind.INT2) ? TypeNames.INT2VECTOR : TypeNames.OIDVECTOR;
+            return element().is(Kind.INT2) ? SqlTypes.INT2VECTOR : SqlTypes.OIDVECTOR;
         }
         return kind == Kind.ARRAY ? element().kind.arrayOid() : kind.oid();
     }

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds types by name and by object id. */
-public final class TypeNames {
+public final class SqlTypes {
     static final int INT2VECTOR = 22;
     static final int OIDVECTOR = 30;
 
@@ -32,10 +32,10 @@ public final class TypeNames {
         addVector("oidvector", SqlType.OID);
     }
 
-    private TypeNames() {}
+    private SqlTypes() {}
 
     private static void addVector(String name, SqlType element) {
-        SqlType vector = new SqlType(Kind.ARRAY, 0, 0, element.array().members(), name);
+        SqlType vector = element.vector(name);
         BY_NAME.put(name, vector);
         BY_OID.put(vector.oid(), vector);
     }

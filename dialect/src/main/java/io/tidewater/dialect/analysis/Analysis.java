@@ -1,0 +1,84 @@
+package io.tidewater.dialect.analysis;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.ParameterTypes;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.time.ZoneId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The analysis of one statement, and what its parts share. */
+public final class Analysis {
+    /** Some forms are analyzed twice, so nesting them could take time without bound. */
+    private static final int MAX_STEPS = 500_000;
+
+    private static final int MAX_COLUMNS = 1664;
+    private static final LoadingCache<String, Node> INLINED =
+            Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build(Parser::expression);
+
+    public record Result(Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes) {}
+
+    final Catalog catalog;
+    final ParameterTypes parameters;
+    final Functions functions;
+    final QueryAnalyzer queries = new QueryAnalyzer(this);
+    final Set<SqlType> columnTypes = new HashSet<>();
+    private int steps;
+
+    private Analysis(List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
+        this.catalog = catalog;
+        this.parameters = new ParameterTypes(parameterOids);
+        this.functions = new Functions(
+                zone,
+                parameters,
+                (sql, arguments) -> expressions(Scope.ofDefinition(arguments)).analyze(INLINED.get(sql)));
+    }
+
+    public static Result of(Query query, List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
+        var analysis = new Analysis(parameterOids, zone, catalog);
+        Rows rows = analysis.queries.analyze(query, Scope.TOP).known(analysis.functions);
+        if (rows.columns().isEmpty()) {
+            throw PgException.unsupported("a result without columns");
+        } else if (rows.columns().size() > MAX_COLUMNS) {
+            throw new PgException(
+                    SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_COLUMNS + " entries");
+        }
+        List<ResultColumn> columns = rows.columns().stream()
+                .map(column ->
+                        new ResultColumn(column.name(), column.value().type().plain(), column.modifier()))
+                .toList();
+        Plan.Select plan = rows.project(rows.values().stream()
+                .map(value -> TextForms.toResult(analysis.functions, value))
+                .toList());
+        return new Result(plan, columns, analysis.parameters.resolved());
+    }
+
+    ExpressionAnalyzer expressions(Scope scope) {
+        return new ExpressionAnalyzer(this, scope);
+    }
+
+    /** An enum is known by the columns that have it. */
+    Optional<SqlType> enumType(String name) {
+        return Optional.of(SqlType.named(Kind.ENUM, name)).filter(columnTypes::contains);
+    }
+
+    void step() {
+        if (++steps > MAX_STEPS) {
+            throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query is too complex");
+        }
+    }
+}

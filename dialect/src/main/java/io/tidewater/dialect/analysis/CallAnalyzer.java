@@ -1,0 +1,194 @@
+package io.tidewater.dialect.analysis;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.Overload.Role;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Analyzes calls of functions, aggregates and window functions. */
+final class CallAnalyzer {
+    private static final List<String> INTERVAL_PARTS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
+    /** The types whose names can be called to cast to them. */
+    private static final Set<String> CASTS =
+            Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz", "oid");
+
+    private final ExpressionAnalyzer expressions;
+    private final Functions functions;
+
+    CallAnalyzer(ExpressionAnalyzer expressions) {
+        this.expressions = expressions;
+        this.functions = expressions.functions;
+    }
+
+    Expr analyze(Node.Call call) {
+        try {
+            return call(call);
+        } catch (PgException e) {
+            throw e.position() == 0 && expressions.scope.arguments() == null ? e.at(call.offset()) : e;
+        }
+    }
+
+    private Expr call(Node.Call call) {
+        String name = call.name();
+        if (!Character.isLetter(name.charAt(0)) && !name.startsWith("_") && expressions.scope.arguments() == null) {
+            throw PgException.unsupported("function " + name);
+        }
+        List<Expr> arguments = new ArrayList<>(
+                expressions.all(name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments()));
+        Node.Clauses clauses = call.clauses();
+        Optional<Expr> special = clauses.equals(Node.Clauses.NONE)
+                ? special(name, arguments).or(() -> defined(name, arguments))
+                : Optional.empty();
+        if (special.isPresent()) {
+            return special.get();
+        }
+        List<SortKey> order = sortKeys(clauses.order());
+        if (clauses.withinGroup()) {
+            order.forEach(key -> arguments.add(key.value()));
+        }
+        Functions.Resolved resolved = functions.resolve(name, arguments);
+        Role role = resolved.overload().role();
+        check(name, role, clauses, arguments.isEmpty());
+        if (role == Role.SCALAR) {
+            return resolved.build(Aggregate.Clauses.NONE);
+        }
+        Expr filter = clauses.filter() == null
+                ? Expr.TRUE
+                : expressions.condition(expressions.analyze(clauses.filter()), "FILTER");
+        for (Expr input : Iterables.concat(arguments, List.of(filter), Lists.transform(order, SortKey::value))) {
+            ExpressionAnalyzer.refuseSets(input, "the arguments of " + name);
+            ExpressionAnalyzer.refuseWindows(input, "the arguments of " + name);
+            if (clauses.over() == null) {
+                ExpressionAnalyzer.refuseAggregates(input, "the arguments of another");
+            }
+        }
+        if (clauses.distinct()
+                && !order.stream()
+                        .allMatch(key -> arguments.contains(key.value())
+                                || resolved.arguments().contains(key.value()))) {
+            throw new PgException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        Aggregate.Window window =
+                clauses.over() == null ? null : new WindowAnalyzer(expressions).analyze(clauses.over());
+        List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
+                ? expressions.scope.order()
+                : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+        return resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
+    }
+
+    private List<SortKey> sortKeys(List<Query.SortItem> items) {
+        return items.stream()
+                .map(item -> new SortKey(expressions.analyze(item.value()), item.descending(), item.nullsFirst()))
+                .toList();
+    }
+
+    private static void check(String name, Role role, Node.Clauses clauses, boolean noArguments) {
+        boolean aggregateClauses =
+                clauses.star() || clauses.distinct() || !clauses.order().isEmpty() || clauses.filter() != null;
+        boolean over = clauses.over() != null;
+        String problem = switch (role) {
+            case SCALAR -> aggregateClauses || over ? "is not an aggregate or window function" : null;
+            case WINDOW -> !over ? "requires an OVER clause" : aggregateClauses ? "is not an aggregate function" : null;
+            case ORDERED_SET -> clauses.withinGroup() && !clauses.distinct() ? null : "requires WITHIN GROUP";
+            case AGGREGATE ->
+                clauses.withinGroup()
+                        ? "cannot have WITHIN GROUP"
+                        : noArguments && !clauses.star() ? "must be called with *" : null;
+        };
+        if (problem != null) {
+            throw new PgException(SqlState.WRONG_OBJECT_TYPE, name + " " + problem);
+        } else if (over && (clauses.distinct() || !clauses.order().isEmpty())) {
+            throw PgException.unsupported("DISTINCT or ORDER BY in the arguments of a window function");
+        }
+    }
+
+    /** What looks like a function but follows rules of its own. */
+    private Optional<Expr> special(String name, List<Expr> arguments) {
+        if (arguments.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(
+                switch (name) {
+                    case "coalesce" -> Choices.coalesce(functions, arguments);
+                    case "greatest", "least" -> Comparisons.extreme(functions, name.equals("greatest"), arguments);
+                    case "nullif" ->
+                        arguments.size() == 2
+                                ? Choices.nullIf(functions, arguments.getFirst(), arguments.getLast())
+                                : null;
+                    case "grouping" ->
+                        new Aggregate(Aggregation.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE);
+                    default ->
+                        arguments.size() == 1 && CASTS.contains(name)
+                                ? Casts.explicit(functions, arguments.getFirst(), SqlType.parse(name))
+                                : null;
+                });
+    }
+
+    /** A function that the server defines. */
+    private Optional<Expr> defined(String name, List<Expr> arguments) {
+        List<CatalogFunction> overloads = expressions.analysis.catalog.functions(name);
+        return overloads.stream()
+                .filter(function -> function.parameters().size() == arguments.size())
+                .findFirst()
+                .map(function -> {
+                    List<Expr> cast = IntStream.range(0, arguments.size())
+                            .mapToObj(i -> Casts.explicit(
+                                    functions,
+                                    arguments.get(i),
+                                    function.parameters().get(i)))
+                            .toList();
+                    Expr result = function instanceof CatalogFunction.Inline inline
+                            ? functions.inline(inline.expression(), cast)
+                            : hosted(name, cast);
+                    return Casts.explicit(functions, result, function.result());
+                });
+    }
+
+    private Expr hosted(String name, List<Expr> arguments) {
+        List<Expr> texts = arguments.stream()
+                .map(argument -> TextForms.print(functions, argument))
+                .toList();
+        if (!texts.stream().allMatch(Expr::isKnownEarly)) {
+            throw PgException.unsupported("calling " + name + " with values from rows");
+        }
+        return new Expr.Hosted(name, texts);
+    }
+
+    /** The arguments of {@code make_interval} in order, with zero for those left out. */
+    private static List<Node> intervalParts(List<Node> given) {
+        List<Node> parts = new ArrayList<>(Collections.nCopies(INTERVAL_PARTS.size(), new Node.Numeral("0")));
+        for (int i = 0; i < given.size(); i++) {
+            int index = given.get(i) instanceof Node.NamedArgument named ? INTERVAL_PARTS.indexOf(named.name()) : i;
+            if (index < 0 || index >= parts.size()) {
+                throw new PgException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "function make_interval takes only " + String.join(", ", INTERVAL_PARTS));
+            }
+            parts.set(index, given.get(i) instanceof Node.NamedArgument named ? named.value() : given.get(i));
+        }
+        return parts;
+    }
+}

@@ -1,0 +1,279 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Decimals;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives expressions their types and meanings in one scope. */
+final class ExpressionAnalyzer {
+    /** The collations that order by bytes. */
+    private static final Set<String> BYTE_ORDERS = Set.of("default", "C", "POSIX", "ucs_basic");
+
+    final Analysis analysis;
+    final Functions functions;
+    final Scope scope;
+
+    ExpressionAnalyzer(Analysis analysis, Scope scope) {
+        this.analysis = analysis;
+        this.functions = analysis.functions;
+        this.scope = scope;
+    }
+
+    Expr analyze(Node node) {
+        analysis.step();
+        var predicates = new PredicateAnalyzer(this);
+        return Decimals.tighten(
+                switch (node) {
+                    case Node.Text text -> new Expr.Constant(text.value(), SqlType.UNKNOWN);
+                    case Node.Numeral numeral -> numeral(numeral.digits());
+                    case Node.Truth truth -> new Expr.Constant(truth.value(), SqlType.BOOL);
+                    case Node.Parameter parameter ->
+                        scope.arguments() == null
+                                ? analysis.parameters.refer(functions, parameter.index())
+                                : scope.arguments().get(parameter.index());
+                    case Node.Name name -> scope.column(name).value();
+                    case Node.Star star -> wholeRow(star);
+                    case Node.FieldOf field -> field(field);
+                    case Node.Operator operator -> predicates.operator(operator);
+                    case Node.And and -> Core.and(conditions(and.terms(), "AND"));
+                    case Node.Or or -> Core.or(conditions(or.terms(), "OR"));
+                    case Node.Not not -> Core.not(condition(analyze(not.term()), "NOT"));
+                    case Node.IsNull test -> predicates.isNull(test);
+                    case Node.IsTruth test -> predicates.isTruth(test);
+                    case Node.IsDistinct test -> predicates.isDistinct(test);
+                    case Node.InList test -> predicates.inList(test);
+                    case Node.Quantified test -> predicates.quantified(test);
+                    case Node.Exists exists ->
+                        Expr.Subquery.of(
+                                Expr.Subquery.Form.EXISTS, rows(exists.query()).project(List.of()));
+                    case Node.Subquery subquery -> scalar(oneColumn(subquery.query()));
+                    case Node.ArrayQuery array -> arrayOf(oneColumn(array.query()));
+                    case Node.ArrayOf array -> array(all(array.elements()));
+                    case Node.Row row -> row(row);
+                    case Node.Subscript subscript -> subscript(analyze(subscript.array()), analyze(subscript.index()));
+                    case Node.Slice slice ->
+                        functions.call(
+                                "#slice",
+                                analyze(slice.array()),
+                                bound(slice.from(), 0),
+                                bound(slice.to(), Integer.MAX_VALUE - 1));
+                    case Node.Case choice -> choice(choice);
+                    case Node.Cast cast -> new CastAnalyzer(this).analyze(cast);
+                    case Node.Collate collate -> collate(collate);
+                    case Node.Call call -> new CallAnalyzer(this).analyze(call);
+                    case Node.NamedArgument _ -> throw PgException.unsupported("a named argument of this function");
+                });
+    }
+
+    List<Expr> all(List<Node> nodes) {
+        return nodes.stream().map(this::analyze).toList();
+    }
+
+    /** An expression in a clause that sees one row at a time. */
+    Expr perRow(Node node, String clause) {
+        Expr value = analyze(node);
+        refuseAggregates(value, clause);
+        refuseSets(value, clause);
+        return value;
+    }
+
+    Expr condition(Expr value, String place) {
+        return Coercion.require(functions, value, SqlType.BOOL, place);
+    }
+
+    /** The columns of an item in a select list. */
+    List<NamedValue> target(Query.Target target) {
+        Node node = target.value();
+        if (node instanceof Node.Star(List<String> qualifier)) {
+            if (qualifier.isEmpty() && scope.names().tables().isEmpty()) {
+                throw new PgException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+            }
+            return qualifier.isEmpty()
+                    ? scope.names().columns()
+                    : scope.table(qualifier).columns();
+        } else if (node instanceof Node.FieldOf(Node row, String field) && field.equals("*")) {
+            return fields(analyze(row));
+        }
+        Expr value = analyze(node);
+        int modifier = switch (node) {
+            case Node.Name name -> scope.column(name).modifier();
+            case Node.Cast cast -> CastAnalyzer.modifier(cast.type());
+            default -> -1;
+        };
+        return List.of(new NamedValue(
+                Objects.requireNonNullElseGet(target.alias(), () -> ColumnNames.of(node)), value, modifier));
+    }
+
+    Rows rows(Query query) {
+        return analysis.queries.analyze(query, scope).known(functions);
+    }
+
+    static List<NamedValue> fields(Expr row) {
+        if (!row.type().is(Kind.RECORD)) {
+            throw PgException.unsupported("selecting a field of type " + row.type());
+        }
+        List<Expr> values = Core.fields(row);
+        return IntStream.range(0, values.size())
+                .mapToObj(i -> new NamedValue(row.type().members().get(i).name(), values.get(i)))
+                .toList();
+    }
+
+    static void refuseAggregates(Expr value, String clause) {
+        refuseWindows(value, clause);
+        if (Aggregation.isNeededBy(value)) {
+            throw new PgException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause);
+        }
+    }
+
+    static void refuseWindows(Expr value, String clause) {
+        if (value.contains(part -> part instanceof Aggregate aggregate && aggregate.isWindowed())) {
+            throw new PgException(SqlState.WINDOWING_ERROR, "window functions are not allowed in " + clause);
+        }
+    }
+
+    static void refuseSets(Expr value, String clause) {
+        if (Core.returnsSet(value)) {
+            throw new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause);
+        }
+    }
+
+    private List<Expr> conditions(List<Node> terms, String place) {
+        return terms.stream().map(term -> condition(analyze(term), place)).toList();
+    }
+
+    private Expr numeral(String digits) {
+        Long whole = com.google.common.primitives.Longs.tryParse(digits);
+        if (whole == null) {
+            return Casts.explicit(functions, new Expr.Constant(digits, SqlType.UNKNOWN), SqlType.NUMERIC);
+        }
+        return new Expr.Constant(whole, whole == whole.intValue() ? SqlType.INT4 : SqlType.INT8);
+    }
+
+    private Expr wholeRow(Node.Star star) {
+        return scope.table(star.qualifier()).row();
+    }
+
+    private Expr field(Node.FieldOf field) {
+        return Namespace.find(fields(analyze(field.row())), field.field())
+                .orElseThrow(() -> new PgException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "could not identify column \"" + field.field() + "\" in record data type"))
+                .value();
+    }
+
+    private Expr row(Node.Row row) {
+        if (row.fields().stream().anyMatch(Node.Star.class::isInstance)) {
+            throw PgException.unsupported("* in a row constructor");
+        }
+        List<String> names = IntStream.rangeClosed(1, row.fields().size())
+                .mapToObj(i -> "f" + i)
+                .toList();
+        return Core.row(
+                names,
+                all(row.fields()).stream()
+                        .map(field -> Casts.known(functions, field))
+                        .toList());
+    }
+
+    private Rows oneColumn(Query query) {
+        Rows rows = rows(query);
+        if (rows.columns().size() != 1) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+        }
+        return rows;
+    }
+
+    private static Expr scalar(Rows rows) {
+        return Expr.Subquery.of(Expr.Subquery.Form.SCALAR, rows.project(rows.values()));
+    }
+
+    private Expr arrayOf(Rows rows) {
+        Input input = rows.asInput(functions);
+        Expr element = input.names().columns().getFirst().value();
+        Expr elements =
+                functions.resolve("array_agg", List.of(element)).build(Aggregate.Clauses.NONE.ordered(input.order()));
+        var aggregation = new Aggregation(functions, input, List.of(List.of()));
+        Expr array = Choices.coalesce(
+                functions, List.of(aggregation.rewrite(elements), new Expr.Constant(List.of(), elements.type())));
+        return scalar(Rows.of(aggregation.plan(List.of()), List.of(), List.of(new NamedValue("", array))));
+    }
+
+    Expr array(List<Expr> elements) {
+        if (elements.isEmpty()) {
+            throw new PgException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+        }
+        return array(Coercion.common(functions, "ARRAY", elements).plain(), elements);
+    }
+
+    Expr array(SqlType type, List<Expr> elements) {
+        if (elements.stream().anyMatch(element -> element.type().is(Kind.ARRAY))) {
+            throw PgException.unsupported("an array of several dimensions");
+        }
+        return Core.array(
+                type,
+                elements.stream()
+                        .map(element -> Casts.toExactly(functions, element, type))
+                        .toList());
+    }
+
+    private Expr subscript(Expr container, Expr index) {
+        if (container.type().is(Kind.JSONB)) {
+            return functions.inline("$1 #> ARRAY[$2::text]", List.of(container, index));
+        } else if (!container.type().is(Kind.ARRAY)) {
+            throw new PgException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "cannot subscript type " + container.type().plain() + " because it does not support subscripting");
+        }
+        return functions.call("#subscript", container, Casts.explicit(functions, index, SqlType.INT4));
+    }
+
+    private Expr bound(@Nullable Node node, int otherwise) {
+        return node == null ? Expr.integer(otherwise) : Casts.explicit(functions, analyze(node), SqlType.INT4);
+    }
+
+    private Expr choice(Node.Case choice) {
+        Expr subject =
+                choice.subject() == null ? null : Casts.known(functions, Choices.once(analyze(choice.subject())));
+        List<Expr> conditions = new ArrayList<>();
+        List<Expr> results = new ArrayList<>();
+        for (Node.When branch : choice.branches()) {
+            Expr test = analyze(branch.condition());
+            conditions.add(
+                    subject == null
+                            ? condition(test, "CASE/WHEN")
+                            : Comparisons.compare(functions, Comparison.EQUAL, subject, test));
+            results.add(analyze(branch.result()));
+        }
+        results.add(analyze(choice.otherwise()));
+        Expr chosen = Choices.when(functions, conditions, results);
+        refuseSets(chosen, "CASE");
+        return chosen;
+    }
+
+    private Expr collate(Node.Collate collate) {
+        if (!BYTE_ORDERS.contains(collate.collation())) {
+            throw PgException.unsupported("collation \"" + collate.collation() + "\"");
+        }
+        return analyze(collate.value());
+    }
+}

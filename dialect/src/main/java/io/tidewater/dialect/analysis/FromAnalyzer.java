@@ -1,0 +1,239 @@
+package io.tidewater.dialect.analysis;
+
+import com.google.common.collect.Iterables;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.function.ArrayFunctions;
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.TextForms;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.syntax.Source;
+import io.tidewater.dialect.syntax.Source.JoinType;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes a FROM clause. */
+final class FromAnalyzer {
+    private final Analysis analysis;
+    private final Functions functions;
+    private final Scope outer;
+
+    FromAnalyzer(Analysis analysis, Scope outer) {
+        this.analysis = analysis;
+        this.functions = analysis.functions;
+        this.outer = outer;
+    }
+
+    Input analyze(List<Source> sources) {
+        Input all = sources.isEmpty() ? Input.ONE_ROW : item(sources.getFirst(), Namespace.EMPTY);
+        for (Source source : Iterables.skip(sources, 1)) {
+            Input next = item(source, all.names());
+            all = new Input(
+                    new Plan.Join(JoinType.INNER, all.plan(), next.plan(), List.of()),
+                    all.names().plus(next.names()),
+                    List.of());
+        }
+        return all;
+    }
+
+    /** @param before the items to the left, which a lateral one may use */
+    private Input item(Source source, Namespace before) {
+        analysis.step();
+        return switch (source) {
+            case Source.Table table -> table(table);
+            case Source.Derived derived ->
+                aliased(
+                        analysis.queries
+                                .analyze(derived.query(), derived.lateral() ? outer.inner(before) : outer)
+                                .asInput(functions),
+                        "",
+                        derived.alias());
+            case Source.Function function -> function(function, outer.inner(before));
+            case Source.Join join -> join(join, before);
+        };
+    }
+
+    private static Input aliased(Input rows, String name, Source.@Nullable Alias alias) {
+        return alias == null ? rows.named(name, List.of()) : rows.named(alias.name(), alias.columns());
+    }
+
+    private Input table(Source.Table source) {
+        Supplier<Input> common = source.schema() == null ? outer.commonTables().get(source.name()) : null;
+        if (common != null) {
+            return aliased(common.get(), source.name(), source.alias());
+        }
+        String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
+        Relation relation = analysis.catalog
+                .relation(source.schema(), source.name())
+                .orElseThrow(
+                        () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
+                                .at(source.offset()));
+        return switch (relation) {
+            case Relation.View view ->
+                aliased(
+                        analysis.queries
+                                .analyze(Parser.query(view.sql()), Scope.ofDefinition(List.of()))
+                                .asInput(functions),
+                        source.name(),
+                        source.alias());
+            case Relation.Table table -> scan(table, source);
+        };
+    }
+
+    private Input scan(Relation.Table table, Source.Table source) {
+        List<Slot> slots = new ArrayList<>();
+        List<NamedValue> columns = new ArrayList<>();
+        List<Expr> key = new ArrayList<>();
+        for (Relation.Attribute column : table.columns()) {
+            analysis.columnTypes.add(column.type());
+            slots.add(new Slot(TextForms.scanned(column.type())));
+            Expr value = TextForms.fromScan(functions, slots.getLast(), column.type());
+            columns.add(new NamedValue(column.name(), value, column.type().modifier()));
+            if (table.primaryKey().contains(column.id())) {
+                key.add(value);
+            }
+        }
+        Input named = aliased(
+                new Input(new Plan.Scan(table, slots), Namespace.of("", columns), List.of()),
+                source.name(),
+                source.alias());
+        Namespace.Table visible = named.names().tables().getFirst();
+        return new Input(
+                named.plan(),
+                Namespace.of(new Namespace.Table(visible.name(), visible.columns(), key, false, false)),
+                List.of());
+    }
+
+    private Input function(Source.Function source, Scope scope) {
+        ExpressionAnalyzer expressions = analysis.expressions(scope);
+        String function = ColumnNames.of(source.call());
+        String name = source.alias() == null ? function : source.alias().name();
+        List<NamedValue> columns = new ArrayList<>();
+        if (source.call() instanceof Node.Call call
+                && function.equals("unnest")
+                && call.arguments().size() > 1) {
+            call.arguments()
+                    .forEach(array -> columns.add(
+                            new NamedValue(function, functions.call(function, expressions.analyze(array)))));
+        } else {
+            Expr value = expressions.analyze(source.call());
+            columns.addAll(
+                    value.type().is(Kind.RECORD)
+                            ? ExpressionAnalyzer.fields(value)
+                            : List.of(new NamedValue(
+                                    function.matches("jsonb?_array_elements.*") ? "value" : name, value)));
+        }
+        columns.forEach(column -> ExpressionAnalyzer.refuseAggregates(column.value(), "functions in FROM"));
+        boolean scalar = columns.size() == 1 && !source.ordinality();
+        if (source.ordinality()) {
+            columns.add(new NamedValue("ordinality", ordinality(columns)));
+        }
+        Input rows = aliased(
+                scalar
+                        ? single(columns.getFirst())
+                        : Rows.of(Plan.ONE_ROW, List.of(), columns).asInput(functions),
+                name,
+                source.alias());
+        return new Input(
+                rows.plan(),
+                Namespace.of(new Namespace.Table(name, rows.names().columns(), List.of(), false, scalar)),
+                List.of());
+    }
+
+    /** A series of integers streams, however long it is. */
+    private Input single(NamedValue column) {
+        List<Expr> bounds = ArrayFunctions.integerSeries(column.value());
+        if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
+            return Rows.of(Plan.ONE_ROW, List.of(), List.of(column)).asInput(functions);
+        }
+        var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
+        return Rows.of(
+                        series,
+                        List.of(),
+                        List.of(column.with(Casts.explicit(
+                                functions, series.slot(), column.value().type()))))
+                .asInput(functions);
+    }
+
+    private Expr ordinality(List<NamedValue> columns) {
+        Stream<Expr> lengths = columns.stream()
+                .flatMap(column -> column.value().parts().stream())
+                .filter(part -> part.isCallOf(Core.UNNEST))
+                .map(set -> functions.call("cardinality", set.children().getFirst()));
+        List<Expr> all = lengths.toList();
+        return functions.inline(
+                "generate_series(1, $1::int8)",
+                List.of(all.isEmpty() ? Expr.integer(1) : Comparisons.extreme(functions, true, all)));
+    }
+
+    private Input join(Source.Join join, Namespace before) {
+        Input left = item(join.left(), before);
+        Input right = item(join.right(), before.plus(left.names()));
+        Namespace both = left.names().plus(right.names());
+        List<Expr> on = new ArrayList<>();
+        List<NamedValue> columns = switch (join.condition()) {
+            case Source.On(Node condition) -> {
+                ExpressionAnalyzer expressions = analysis.expressions(outer.inner(both));
+                on.addAll(Core.conjuncts(
+                        expressions.condition(expressions.perRow(condition, "JOIN conditions"), "JOIN/ON")));
+                yield both.columns();
+            }
+            case Source.Using(List<String> names) -> merge(join.type(), left.names(), right.names(), names, on);
+            case Source.Natural _ -> {
+                List<String> names = left.names().columns().stream()
+                        .map(NamedValue::name)
+                        .filter(name ->
+                                Namespace.find(right.names().columns(), name).isPresent())
+                        .toList();
+                yield merge(join.type(), left.names(), right.names(), names, on);
+            }
+        };
+        var plan = new Plan.Join(join.type(), left.plan(), right.plan(), on);
+        Namespace tables = (plan.keepsRight() ? left.names().padded() : left.names())
+                .plus(plan.keepsLeft() ? right.names().padded() : right.names());
+        return new Input(plan, new Namespace(tables.tables(), columns), List.of());
+    }
+
+    /** The columns of a join by USING, whose conditions it adds to {@code on}. */
+    private List<NamedValue> merge(JoinType type, Namespace left, Namespace right, List<String> names, List<Expr> on) {
+        List<NamedValue> columns = new ArrayList<>();
+        for (String name : names) {
+            NamedValue first = shared(left, name, "left");
+            NamedValue second = shared(right, name, "right");
+            List<Expr> both = List.of(first.value(), second.value());
+            on.add(Comparisons.compare(functions, Comparison.EQUAL, first.value(), second.value()));
+            SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
+            Expr merged = type == JoinType.FULL
+                    ? Choices.coalesce(functions, both)
+                    : Casts.explicit(functions, type == JoinType.RIGHT ? second.value() : first.value(), common);
+            columns.add(new NamedValue(name, merged, first.modifier() == second.modifier() ? first.modifier() : -1));
+        }
+        Stream.concat(left.columns().stream(), right.columns().stream())
+                .filter(column -> !names.contains(column.name()))
+                .forEach(columns::add);
+        return columns;
+    }
+
+    private static NamedValue shared(Namespace side, String name, String which) {
+        return Namespace.find(side.columns(), name)
+                .orElseThrow(() -> new PgException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"" + name + "\" specified in USING clause does not exist in " + which + " table"));
+    }
+}

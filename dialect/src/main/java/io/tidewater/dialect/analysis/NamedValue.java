@@ -1,0 +1,37 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A column that a query can refer to or returns.
+ *
+ * @param modifier PostgreSQL's {@code atttypmod}, which only a plain column or a cast has; otherwise -1
+ */
+record NamedValue(String name, Expr value, int modifier) {
+    NamedValue(String name, Expr value) {
+        this(name, value, -1);
+    }
+
+    NamedValue with(Expr other) {
+        return new NamedValue(name, other, modifier);
+    }
+
+    /** The columns with the first of them renamed. */
+    static List<NamedValue> rename(String table, List<NamedValue> columns, List<String> names) {
+        if (names.size() > columns.size()) {
+            throw new PgException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "table \"%s\" has %d columns available but %d columns specified"
+                            .formatted(table, columns.size(), names.size()));
+        }
+        return IntStream.range(0, columns.size())
+                .mapToObj(i -> i < names.size()
+                        ? new NamedValue(names.get(i), columns.get(i).value, columns.get(i).modifier)
+                        : columns.get(i))
+                .toList();
+    }
+}

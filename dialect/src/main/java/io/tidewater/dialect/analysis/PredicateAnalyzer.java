@@ -1,0 +1,189 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Decimals;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Expr.Subquery.Form;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Analyzes operators and tests, on single values and on rows of them. */
+final class PredicateAnalyzer {
+    private final ExpressionAnalyzer expressions;
+    private final Functions functions;
+
+    PredicateAnalyzer(ExpressionAnalyzer expressions) {
+        this.expressions = expressions;
+        this.functions = expressions.functions;
+    }
+
+    Expr operator(Node.Operator operator) {
+        List<Node> operands = operator.operands();
+        if (operands.size() == 2 && operands.stream().allMatch(Node.Row.class::isInstance)) {
+            return apply(operator.symbol(), row(operands.getFirst()), row(operands.getLast()));
+        }
+        List<Expr> values = expressions.all(operands);
+        try {
+            return values.size() == 2
+                    ? apply(operator.symbol(), values.getFirst(), values.getLast())
+                    : functions.call(operator.symbol(), values.getFirst());
+        } catch (PgException e) {
+            throw e.at(operator.offset());
+        }
+    }
+
+    Expr isNull(Node.IsNull test) {
+        List<Expr> values = row(test.value());
+        if (values.size() == 1 && values.getFirst().type().is(Kind.RECORD)) {
+            values = Core.fields(values.getFirst());
+        }
+        return Core.and(values.stream()
+                // Whether a parameter is null says nothing about its type.
+                .map(value -> Core.isNull(
+                        value instanceof Expr.Parameter(int index, var _)
+                                ? new Expr.Parameter(index, SqlType.TEXT)
+                                : Decimals.value(value)))
+                .map(isNull -> test.negated() ? Core.not(isNull) : isNull)
+                .toList());
+    }
+
+    Expr isTruth(Node.IsTruth test) {
+        Expr value =
+                expressions.condition(expressions.analyze(test.value()), "IS " + (test.truth() ? "TRUE" : "FALSE"));
+        return Core.not(Comparisons.isDistinct(functions, value, new Expr.Constant(test.truth(), SqlType.BOOL)));
+    }
+
+    Expr isDistinct(Node.IsDistinct test) {
+        return Core.or(pairwise(
+                row(test.left()), row(test.right()), (left, right) -> Comparisons.isDistinct(functions, left, right)));
+    }
+
+    Expr inList(Node.InList test) {
+        List<Expr> value = row(test.value());
+        if (value.size() == 1) {
+            return Comparisons.among(
+                    functions,
+                    test.list().size() > 1 ? Choices.once(value.getFirst()) : value.getFirst(),
+                    expressions.all(test.list()));
+        }
+        return Core.or(test.list().stream()
+                .map(candidate -> apply("=", value, row(candidate)))
+                .toList());
+    }
+
+    /** ALL holds if the opposite does not hold for any. */
+    Expr quantified(Node.Quantified test) {
+        Optional<Comparison> comparison =
+                Comparison.of(test.operator()).map(found -> test.all() ? found.negated() : found);
+        List<Expr> value = row(test.value());
+        Function<List<Expr>, Expr> decisive = other -> {
+            Expr holds = expressions.condition(apply(test.operator(), value, other), "ANY/ALL");
+            return test.all() ? Core.not(holds) : holds;
+        };
+        Expr any;
+        if (test.set() instanceof Node.Subquery(Query query)) {
+            any = comparison.isPresent() && value.size() == 1
+                    ? anyRow(value.getFirst(), comparison.get(), query)
+                    : anyRow(query, decisive);
+        } else {
+            Expr array = array(value.getFirst(), expressions.analyze(test.set()), comparison.isPresent());
+            any = comparison.equals(Optional.of(Comparison.EQUAL)) && value.size() == 1
+                    ? Comparisons.inArray(functions, Choices.once(value.getFirst()), array)
+                    : Comparisons.some(array, element -> decisive.apply(List.of(element)));
+        }
+        return test.all() ? Core.not(any) : any;
+    }
+
+    private Expr array(Expr value, Expr array, boolean compared) {
+        if (array.type().is(Kind.UNKNOWN)) {
+            boolean asText =
+                    !compared || value.type().is(Kind.UNKNOWN) || value.type().is(Kind.VARCHAR);
+            return Casts.explicit(functions, array, (asText ? SqlType.TEXT : value.type()).array());
+        } else if (!array.type().is(Kind.ARRAY)) {
+            throw new PgException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        return array;
+    }
+
+    private Expr anyRow(Expr value, Comparison comparison, Query query) {
+        Rows rows = expressions.rows(query);
+        if (rows.columns().size() != 1) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "subquery has too many columns");
+        }
+        List<Expr> keys =
+                Comparisons.keys(functions, comparison, value, rows.values().getFirst());
+        return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
+    }
+
+    /** The general form, for rows and for other operators. The engine's own gets rows with nulls wrong. */
+    private Expr anyRow(Query query, Function<List<Expr>, Expr> test) {
+        Function<UnaryOperator<Expr>, Expr> exists = outcome -> {
+            Input rows = expressions.rows(query).asInput(functions);
+            Expr holds = test.apply(
+                    rows.names().columns().stream().map(NamedValue::value).toList());
+            if (holds.contains(Aggregate.class::isInstance)) {
+                throw PgException.unsupported("comparing an aggregate with a subquery in this way");
+            }
+            return Expr.Subquery.of(
+                    Form.EXISTS,
+                    Plan.Select.of(rows.plan(), Core.conjuncts(outcome.apply(Choices.once(holds))), List.of()));
+        };
+        return Call.of(
+                Core.TRUE_OR_UNKNOWN, SqlType.BOOL, exists.apply(UnaryOperator.identity()), exists.apply(Core::isNull));
+    }
+
+    private Expr apply(String symbol, Expr left, Expr right) {
+        return Comparison.of(symbol)
+                .map(comparison -> Comparisons.compare(functions, comparison, left, right))
+                .orElseGet(() -> functions.call(symbol, left, right));
+    }
+
+    /** Rows are equal if all their fields are, and otherwise ordered by the first that differ. */
+    private Expr apply(String symbol, List<Expr> left, List<Expr> right) {
+        List<Expr> each = pairwise(left, right, (first, second) -> apply(symbol, first, second));
+        if (each.size() == 1) {
+            return each.getFirst();
+        }
+        Comparison comparison =
+                Comparison.of(symbol).orElseThrow(() -> PgException.unsupported("operator " + symbol + " on rows"));
+        if (!comparison.needsOrder()) {
+            return comparison == Comparison.EQUAL ? Core.and(each) : Core.or(each);
+        }
+        Expr tied = apply("=", left.getFirst(), right.getFirst());
+        Expr rest = apply(symbol, left.subList(1, left.size()), right.subList(1, right.size()));
+        Expr ahead = apply(symbol.substring(0, 1), left.getFirst(), right.getFirst());
+        return Core.or(List.of(ahead, Core.and(List.of(tied, rest))));
+    }
+
+    /** The fields of a row constructor, or any other value alone. */
+    private List<Expr> row(Node node) {
+        return expressions.all(node instanceof Node.Row(List<Node> fields) ? fields : List.of(node));
+    }
+
+    private static List<Expr> pairwise(List<Expr> left, List<Expr> right, BinaryOperator<Expr> combine) {
+        if (left.size() != right.size()) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        return IntStream.range(0, left.size())
+                .mapToObj(i -> combine.apply(left.get(i), right.get(i)))
+                .toList();
+    }
+}

@@ -1,0 +1,215 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Plan.Projection;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.Query.SetOperator;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Analyzes WITH, VALUES and set operations. */
+final class QueryAnalyzer {
+    private final Analysis analysis;
+
+    QueryAnalyzer(Analysis analysis) {
+        this.analysis = analysis;
+    }
+
+    Rows analyze(Query query, Scope outer) {
+        analysis.step();
+        if (query.withTies()) {
+            throw PgException.unsupported("FETCH with WITH TIES");
+        }
+        List<CommonTable> with = new ArrayList<>();
+        Scope scope = define(query, outer, with);
+        var select = new SelectAnalyzer(analysis, query, scope);
+        Rows rows = switch (query.body()) {
+            case Query.Select body -> select.analyze(body);
+            case Query.Values values -> select.arrange(values(values, scope));
+            case Query.Combination combination -> select.arrange(combine(combination, scope));
+            case Query.Nested nested ->
+                select.arrange(analyze(nested.query(), scope).asInput(analysis.functions));
+        };
+        Plan.Select plan = rows.select();
+        return new Rows(
+                new Plan.Select(with, plan.from(), plan.where(), plan.outputs(), plan.arrangement()), rows.columns());
+    }
+
+    private Scope define(Query query, Scope outer, List<CommonTable> with) {
+        Scope scope = outer;
+        Set<String> names = new HashSet<>();
+        for (Query.CommonTable table : query.with()) {
+            if (!names.add(table.name())) {
+                throw new PgException(
+                        SqlState.DUPLICATE_ALIAS, "WITH query name \"" + table.name() + "\" specified more than once");
+            }
+            scope = !query.recursive()
+                    ? scope
+                    : scope.with(table.name(), () -> {
+                        throw PgException.unsupported("this form of recursive reference to \"" + table.name() + "\"");
+                    });
+        }
+        for (Query.CommonTable table : query.with()) {
+            Scope visible = scope;
+            Definition definition = (query.recursive() ? recursive(table, visible) : Optional.<Definition>empty())
+                    .orElseGet(() -> Definition.of(analyze(table.query(), visible)
+                            .asInput(analysis.functions)
+                            .named(table.name(), table.columns())));
+            with.add(definition.table);
+            scope = scope.with(table.name(), definition::refer);
+        }
+        return scope;
+    }
+
+    private record Definition(CommonTable table, Input rows) {
+        static Definition of(Input rows) {
+            return new Definition(new CommonTable(rows.plan()), rows);
+        }
+
+        Input refer() {
+            return rows.through(table.refer());
+        }
+    }
+
+    /** Empty if the table does not refer to itself after all. */
+    private Optional<Definition> recursive(Query.CommonTable table, Scope scope) {
+        if (!(table.query().body() instanceof Query.Combination union)
+                || union.operator() != SetOperator.UNION
+                || !table.query().equals(Query.of(union))) {
+            return Optional.empty();
+        }
+        Rows first = analyze(union.left(), scope).known(analysis.functions);
+        // Later rounds may give a numeric another scale.
+        List<Slot> slots = first.values().stream()
+                .map(value -> new Slot(value.type().plain()))
+                .toList();
+        Plan.Select start = fill(first, slots);
+        var definition = Definition.of(input(start, first).named(table.name(), table.columns()));
+        Rows next = analyze(union.right(), scope.with(table.name(), definition::refer));
+        if (definition.table.references() == 0) {
+            return Optional.empty();
+        } else if (definition.table.references() > 1) {
+            throw new PgException(
+                    SqlState.INVALID_RECURSION,
+                    "recursive reference to query \"" + table.name() + "\" must not appear more than once");
+        }
+        List<SqlType> types = commonTypes("UNION", List.of(first.values(), next.values()));
+        for (int i = 0; i < slots.size(); i++) {
+            if (!types.get(i).plain().equals(slots.get(i).type())) {
+                throw new PgException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall"
+                                .formatted(
+                                        table.name(),
+                                        i + 1,
+                                        slots.get(i).type(),
+                                        types.get(i).plain()));
+            }
+        }
+        if (!union.all()) {
+            requireOwnKeys("a recursive UNION", slots);
+        }
+        definition.table.recur(new Plan.Combination(SetOperator.UNION, union.all(), start, fill(next, slots)));
+        return Optional.of(definition);
+    }
+
+    private Input combine(Query.Combination combination, Scope scope) {
+        Rows left = analyze(combination.left(), scope);
+        Rows right = analyze(combination.right(), scope);
+        SetOperator operator = combination.operator();
+        List<Slot> slots = commonTypes(operator.name(), List.of(left.values(), right.values())).stream()
+                .map(Slot::new)
+                .toList();
+        if (operator != SetOperator.UNION) {
+            requireOwnKeys(operator.name(), slots);
+            return input(
+                    new Plan.Combination(operator, combination.all(), fill(left, slots), fill(right, slots)), left);
+        }
+        Input all = input(new Plan.Combination(operator, true, fill(left, slots), fill(right, slots)), left);
+        if (combination.all()) {
+            return all;
+        }
+        var distinct = new Aggregation(analysis.functions, all, List.of(List.copyOf(slots)));
+        List<NamedValue> columns = all.names().columns().stream()
+                .map(column -> column.with(distinct.rewrite(column.value())))
+                .toList();
+        return new Input(distinct.plan(List.of()), Namespace.of("", columns), List.of());
+    }
+
+    private Input values(Query.Values values, Scope scope) {
+        ExpressionAnalyzer expressions = analysis.expressions(scope.inner(Namespace.EMPTY));
+        List<List<Expr>> rows = values.rows().stream()
+                .map(row -> row.stream()
+                        .map(node -> expressions.perRow(node, "VALUES"))
+                        .toList())
+                .toList();
+        List<Slot> slots = commonTypes("VALUES", rows).stream().map(Slot::new).toList();
+        List<NamedValue> columns = IntStream.range(0, slots.size())
+                .mapToObj(i -> new NamedValue("column" + (i + 1), slots.get(i)))
+                .toList();
+        return new Input(
+                new Plan.Values(
+                        slots, rows.stream().map(row -> cast(row, slots)).toList()),
+                Namespace.of("", columns),
+                List.of());
+    }
+
+    private List<SqlType> commonTypes(String construct, List<List<Expr>> rows) {
+        if (rows.stream().map(List::size).distinct().count() > 1) {
+            throw new PgException(
+                    SqlState.SYNTAX_ERROR, "each " + construct + " query must have the same number of columns");
+        }
+        return IntStream.range(0, rows.getFirst().size())
+                .mapToObj(i -> Coercion.common(
+                        analysis.functions,
+                        construct,
+                        rows.stream().map(row -> row.get(i)).toList()))
+                .toList();
+    }
+
+    private List<Expr> cast(List<Expr> values, List<Slot> slots) {
+        return IntStream.range(0, slots.size())
+                .mapToObj(i -> Casts.toExactly(
+                        analysis.functions, values.get(i), slots.get(i).type()))
+                .toList();
+    }
+
+    private Plan.Select fill(Rows rows, List<Slot> slots) {
+        List<Expr> values = cast(rows.values(), slots);
+        return rows.select()
+                .projecting(IntStream.range(0, slots.size())
+                        .mapToObj(i -> new Projection(slots.get(i), values.get(i)))
+                        .toList());
+    }
+
+    /** The plan's slots under the names of the columns of {@code naming}. */
+    private static Input input(Plan plan, Rows naming) {
+        List<Slot> slots = plan.slots();
+        List<NamedValue> columns = IntStream.range(0, slots.size())
+                .mapToObj(i -> new NamedValue(naming.columns().get(i).name(), slots.get(i)))
+                .toList();
+        return new Input(plan, Namespace.of("", columns), List.of());
+    }
+
+    private void requireOwnKeys(String construct, List<Slot> slots) {
+        for (Slot slot : slots) {
+            if (!Comparisons.equalityKey(analysis.functions, slot).equals(slot)) {
+                throw PgException.unsupported(construct + " on a column of type " + slot.type()
+                        + (slot.type().isFree() ? " with several scales" : ""));
+            }
+        }
+    }
+}

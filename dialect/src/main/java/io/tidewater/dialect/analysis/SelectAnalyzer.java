@@ -1,0 +1,242 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.Source;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes one SELECT, in the stages in which it runs: FROM, WHERE, grouping, the select list, DISTINCT and order. */
+final class SelectAnalyzer {
+    private final Analysis analysis;
+    private final Functions functions;
+    private final Query query;
+    private final Scope outer;
+
+    // The stage reached so far, and the expressions that later stages need, in terms of its slots.
+    private Input from = Input.ONE_ROW;
+    private List<Expr> where = List.of();
+    private List<NamedValue> columns = List.of();
+    private List<SortKey> order = List.of();
+    private List<Expr> distinctOn = List.of();
+
+    SelectAnalyzer(Analysis analysis, Query query, Scope outer) {
+        this.analysis = analysis;
+        this.functions = analysis.functions;
+        this.query = query;
+        this.outer = outer;
+    }
+
+    Rows analyze(Query.Select select) {
+        from = new FromAnalyzer(analysis, outer).analyze(select.from());
+        Scope scope = outer.inner(from.names(), select.windows(), from.order());
+        ExpressionAnalyzer expressions = analysis.expressions(scope);
+        columns = select.targets().stream()
+                .flatMap(target -> expressions.target(target).stream())
+                .toList();
+        where = select.where() == null
+                ? List.of()
+                : Core.conjuncts(expressions.condition(expressions.perRow(select.where(), "WHERE"), "WHERE"));
+        Expr having = select.having() == null
+                ? Expr.TRUE
+                : expressions.condition(expressions.analyze(select.having()), "HAVING");
+        ExpressionAnalyzer.refuseWindows(having, "HAVING");
+        sortBy(expressions);
+        distinctOn = select.distinctOn().stream()
+                .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
+                .toList();
+        checkDistinctOn();
+        if (!select.groupingSets().isEmpty() || select.having() != null || needed().anyMatch(Aggregation::isNeededBy)) {
+            group(
+                    select.groupingSets().stream()
+                            .map(set -> set.stream()
+                                    .map(node -> groupKey(node, expressions))
+                                    .toList())
+                            .toList(),
+                    having);
+        }
+        if (select.distinct()) {
+            removeDuplicates();
+        }
+        return finish();
+    }
+
+    /** Applies the query's ORDER BY and LIMIT to rows that are complete. */
+    Rows arrange(Input rows) {
+        from = rows;
+        columns = rows.names().columns();
+        sortBy(analysis.expressions(outer.inner(rows.names())));
+        return finish();
+    }
+
+    private void sortBy(ExpressionAnalyzer expressions) {
+        order = query.order().stream()
+                .map(item -> new SortKey(
+                        output(item.value(), "ORDER BY").orElseGet(() -> expressions.analyze(item.value())),
+                        item.descending(),
+                        item.nullsFirst()))
+                .toList();
+    }
+
+    /** The output column that a bare name or a position stands for. */
+    private Optional<Expr> output(Node node, String clause) {
+        if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
+            int position = Integer.parseInt(digits);
+            if (position < 1 || position > columns.size()) {
+                throw new PgException(
+                        SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + position + " is not in select list");
+            }
+            return Optional.of(columns.get(position - 1).value());
+        } else if (node instanceof Node.Numeral || node instanceof Node.Text) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
+        } else if (node instanceof Node.Name(List<String> parts, int _) && parts.size() == 1) {
+            List<NamedValue> distinct = columns.stream()
+                    .map(column -> new NamedValue(column.name(), column.value()))
+                    .distinct()
+                    .toList();
+            return Namespace.find(distinct, parts.getFirst()).map(NamedValue::value);
+        }
+        return Optional.empty();
+    }
+
+    /** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */
+    private Expr groupKey(Node node, ExpressionAnalyzer expressions) {
+        boolean isInput = node instanceof Node.Name name
+                && Namespace.find(from.names().columns(), name.parts().getFirst())
+                        .isPresent();
+        Expr key = (isInput ? Optional.<Expr>empty() : output(node, "GROUP BY"))
+                .orElseGet(() -> expressions.analyze(node));
+        ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
+        return key;
+    }
+
+    private void checkDistinctOn() {
+        Set<Expr> unmatched = new HashSet<>(distinctOn);
+        for (SortKey key : order) {
+            if (!unmatched.remove(key.value()) && !unmatched.isEmpty() && !distinctOn.contains(key.value())) {
+                throw new PgException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+            }
+        }
+    }
+
+    private void group(List<List<Expr>> sets, Expr having) {
+        List<List<Expr>> keys = sets.isEmpty() ? List.of(List.of()) : sets;
+        // The engine cannot group by a set-returning function, so those keys are computed beside the input first.
+        if (keys.stream().flatMap(List::stream).anyMatch(Core::returnsSet)) {
+            expandThenGroup(keys, having);
+            return;
+        }
+        var aggregation = new Aggregation(functions, from, keys);
+        rewrite(aggregation::rewrite);
+        List<Expr> kept = Core.conjuncts(aggregation.rewrite(having));
+        from = new Input(aggregation.plan(where), Namespace.EMPTY, List.of());
+        where = kept;
+    }
+
+    private void expandThenGroup(List<List<Expr>> sets, Expr having) {
+        Map<Expr, Plan.Projection> expanded = new LinkedHashMap<>();
+        sets.stream()
+                .flatMap(List::stream)
+                .filter(Core::returnsSet)
+                .forEach(key -> expanded.computeIfAbsent(key, Plan.Projection::of));
+        var elements = Plan.Select.of(Plan.ONE_ROW, List.of(), List.copyOf(expanded.values()));
+        from = new Input(
+                new Plan.Join(Source.JoinType.INNER, from.plan(), elements, List.of()), from.names(), List.of());
+        UnaryOperator<Expr> replace =
+                value -> expanded.get(value) instanceof Plan.Projection found ? found.slot() : value;
+        rewrite(replace);
+        group(sets.stream().map(set -> set.stream().map(replace).toList()).toList(), having);
+    }
+
+    private void removeDuplicates() {
+        List<Expr> values = columns.stream().map(NamedValue::value).toList();
+        if (!order.stream().map(SortKey::value).allMatch(values::contains)) {
+            throw new PgException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+        }
+        compute();
+        group(List.of(columns.stream().map(NamedValue::value).toList()), Expr.TRUE);
+    }
+
+    /** Ends a stage with all that is needed, so that later stages see each value once, in a slot. */
+    private void compute() {
+        List<Expr> needed = needed().distinct().toList();
+        from = Rows.of(
+                        from.plan(),
+                        where,
+                        needed.stream().map(value -> new NamedValue("", value)).toList())
+                .asInput(functions);
+        where = List.of();
+        rewrite(value -> from.names().columns().get(needed.indexOf(value)).value());
+    }
+
+    private Rows finish() {
+        boolean windowed = needed().anyMatch(value -> value.contains(Aggregate.class::isInstance));
+        if (needed().anyMatch(value -> Core.returnsSet(value) || Choices.isVolatile(value))
+                || (windowed && !distinctOn.isEmpty())) {
+            compute();
+        }
+        List<SortKey> keys = order.isEmpty() && !windowed
+                ? from.order()
+                : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+        var arrangement = new Plan.Arrangement(
+                distinctOn.stream()
+                        .map(value -> Comparisons.equalityKey(functions, value))
+                        .toList(),
+                keys,
+                rowCount(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE),
+                rowCount(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE));
+        return new Rows(new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement), columns);
+    }
+
+    private Expr rowCount(@Nullable Node node, String clause, SqlState ifNegative) {
+        if (node == null) {
+            return Expr.nothing(SqlType.INT8);
+        }
+        Expr count = analysis.expressions(outer.inner(Namespace.EMPTY)).perRow(node, clause);
+        Expr whole = count.type().kind().isNumber()
+                ? Casts.explicit(functions, count, SqlType.INT8)
+                : Coercion.require(functions, count, SqlType.INT8, clause);
+        return functions.call("#row_count", whole, Expr.text(ifNegative.code()), Expr.text(clause));
+    }
+
+    private Stream<Expr> needed() {
+        return Stream.of(
+                        columns.stream().map(NamedValue::value),
+                        order.stream().map(SortKey::value),
+                        distinctOn.stream())
+                .flatMap(Function.identity());
+    }
+
+    private void rewrite(UnaryOperator<Expr> change) {
+        columns = columns.stream()
+                .map(column -> column.with(change.apply(column.value())))
+                .toList();
+        order = SortKey.map(order, change);
+        distinctOn = distinctOn.stream().map(change).toList();
+    }
+}

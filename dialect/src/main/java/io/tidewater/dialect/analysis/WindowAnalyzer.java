@@ -1,0 +1,121 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.function.Coercion;
+import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Node.Frame;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Analyzes an OVER clause. */
+final class WindowAnalyzer {
+    private final ExpressionAnalyzer expressions;
+    private final Functions functions;
+    private final List<Expr> offsets = new ArrayList<>();
+
+    WindowAnalyzer(ExpressionAnalyzer expressions) {
+        this.expressions = expressions;
+        this.functions = expressions.functions;
+    }
+
+    Aggregate.Window analyze(Node.Window written) {
+        Node.Window window = expand(written, expressions.scope.windows().size());
+        List<Expr> partition = window.partition().stream()
+                .map(node -> Comparisons.equalityKey(functions, value(node)))
+                .toList();
+        List<SortKey> values = window.order().stream()
+                .map(item -> new SortKey(value(item.value()), item.descending(), item.nullsFirst()))
+                .toList();
+        List<SortKey> order = SortKey.map(values, value -> Comparisons.orderKey(functions, value));
+        Frame frame = window.frame();
+        String sql = frame == null
+                ? ""
+                : "%s BETWEEN %s AND %s EXCLUDE %s"
+                        .formatted(
+                                frame.unit(),
+                                bound(frame, frame.start(), values),
+                                bound(frame, frame.end(), values),
+                                words(frame.exclusion()));
+        return new Aggregate.Window(partition, order, sql, offsets);
+    }
+
+    /** Fills in what the window takes from the named one that it starts from. */
+    private Node.Window expand(Node.Window window, int depthLeft) {
+        if (window.base() == null) {
+            return window;
+        }
+        Node.Window named = expressions.scope.windows().get(window.base());
+        if (named == null || depthLeft == 0) {
+            throw new PgException(SqlState.UNDEFINED_OBJECT, "window \"" + window.base() + "\" does not exist");
+        }
+        Node.Window base = expand(named, depthLeft - 1);
+        if (!window.partition().isEmpty()
+                || (!window.order().isEmpty() && !base.order().isEmpty())
+                || (window.frame() != null && base.frame() != null)) {
+            throw new PgException(
+                    SqlState.WINDOWING_ERROR, "cannot override a clause of window \"" + window.base() + "\"");
+        }
+        return new Node.Window(
+                null,
+                base.partition(),
+                window.order().isEmpty() ? base.order() : window.order(),
+                window.frame() == null ? base.frame() : window.frame());
+    }
+
+    private Expr value(Node node) {
+        Expr value = expressions.analyze(node);
+        ExpressionAnalyzer.refuseWindows(value, "window definitions");
+        return value;
+    }
+
+    private String bound(Frame frame, Node.FrameBound bound, List<SortKey> order) {
+        if (frame.unit() == Frame.Unit.GROUPS && order.isEmpty()) {
+            throw new PgException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
+        } else if (bound.offset() == null) {
+            return words(bound.side());
+        }
+        Expr offset = expressions.perRow(bound.offset(), "window frames");
+        if (offset.contains(Slot.class::isInstance)) {
+            throw new PgException(
+                    SqlState.INVALID_COLUMN_REFERENCE, "argument of " + frame.unit() + " must not contain variables");
+        }
+        Expr size = frame.unit() == Frame.Unit.RANGE
+                ? distance(offset, order)
+                : Coercion.require(functions, offset, SqlType.INT8, frame.unit().name());
+        offsets.add(functions.inline(
+                "CASE WHEN $1 >= $1 - $1 THEN $1 WHEN \"#fail\"('22013', 'invalid preceding or following size in window function') = '' THEN $1 END",
+                List.of(size)));
+        return "? " + words(bound.side());
+    }
+
+    private Expr distance(Expr offset, List<SortKey> order) {
+        if (order.size() != 1) {
+            throw new PgException(
+                    SqlState.WINDOWING_ERROR,
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+        }
+        SqlType type = order.getFirst().value().type();
+        boolean supported =
+                type.kind().isDateTime() || type.kind().isInteger() || type.is(Kind.FLOAT8) || type.isFixed();
+        SqlType wanted =
+                type.kind().isDateTime() ? SqlType.INTERVAL : type.kind().isInteger() ? SqlType.INT8 : type.plain();
+        Expr distance = supported ? Coercion.require(functions, offset, wanted, "RANGE") : offset;
+        if (!supported || distance.type().isFree() || (type.is(Kind.TIMESTAMPTZ) && !functions.ignoresZone(distance))) {
+            throw PgException.unsupported("RANGE with this offset on type " + type.plain());
+        }
+        return distance;
+    }
+
+    private static String words(Enum<?> constant) {
+        return constant.name().replace('_', ' ');
+    }
+}

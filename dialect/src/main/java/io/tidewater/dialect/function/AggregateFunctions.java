@@ -1,0 +1,184 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.NumericSums;
+import io.tidewater.pgwire.PgException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** The general aggregates. */
+final class AggregateFunctions {
+    /** How many more digits a sum may have than its terms: enough for a trillion rows. */
+    private static final int SUM_DIGITS = 12;
+
+    private AggregateFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.aggregate("count()").by(site -> unordered(site).aggregate("count", SqlType.INT8));
+        table.aggregate("count(any)").by(AggregateFunctions::count);
+        table.aggregate("sum(T)").over("int2 int4").by(site -> total(site, site.at(0), SqlType.INT8));
+        table.aggregate("sum(int8)").by(site -> total(site, site.at(0), SqlType.numeric(19 + SUM_DIGITS, 0)));
+        table.aggregate("sum(T)")
+                .over("float4 float8")
+                .by(site -> total(site, site.at(0), site.at(0).type()));
+        table.aggregate("sum(numeric)").by(site -> sumOfNumerics(unordered(site)));
+        table.aggregate("sum(interval)").by(AggregateFunctions::sumOfIntervals);
+        table.aggregate("avg(T)").over("int2 int4 int8 numeric").by(site -> mean(site, site.at(0), "$1::numeric / $2"));
+        table.aggregate("avg(T)")
+                .over("float4 float8")
+                .by(site -> mean(site, site.cast(site.at(0), SqlType.FLOAT8), "$1 / $2"));
+        table.aggregate("avg(interval)").by(site -> mean(site, site.at(0), "$1 / $2"));
+        for (String name : List.of("min", "max")) {
+            table.aggregate(name + "(any)").by(site -> extreme(unordered(site), name));
+        }
+        table.aggregate("bool_and every(bool)")
+                .by(site -> unordered(site).aggregate("bool_and", SqlType.BOOL, site.at(0)));
+        table.aggregate("bool_or(bool)").by(site -> unordered(site).aggregate("bool_or", SqlType.BOOL, site.at(0)));
+        for (String name : List.of("bit_and", "bit_or", "bit_xor")) {
+            table.aggregate(name + "(T)")
+                    .over("int2 int4 int8")
+                    .by(site -> unordered(site).aggregate(name, site.at(0).type(), site.at(0)));
+        }
+        table.aggregate("array_agg(any)").by(site -> {
+            Expr element = site.at(0);
+            if (element.type().is(Kind.ARRAY)) {
+                throw PgException.unsupported("an array of several dimensions");
+            }
+            Expr list = collecting(site).aggregate("list", element.type().list(), element);
+            return Expr.Each.of(
+                    list,
+                    each -> Casts.toExactly(site.functions(), each, each.type().plain()));
+        });
+        table.aggregate("string_agg(text, text)").by(AggregateFunctions::joined);
+
+        table.scalar("#limbs(numeric) text").java((Number value) -> NumericSums.split(value));
+        table.scalar("#limb(text, int4) text").sql("split_part($0, ' ', $1)");
+        table.scalar("#sum_of_limbs(text[], int8, int8) numeric")
+                .java((List<String> limbs, Long scale, Long specials) -> NumericSums.join(limbs, scale, specials));
+        table.scalar("#whole_months(interval) int8").sql("(year($0) * 12 + month($0))");
+        table.scalar("#interval_of(int4, int4, int8) interval")
+                .sql("(to_months($0) + to_days($1) + to_microseconds($2))");
+    }
+
+    /** The same call without ORDER BY, which cannot change its result. */
+    static Site unordered(Site site) {
+        return site.under(site.clauses().ordered(List.of()));
+    }
+
+    private static Expr count(Site site) {
+        Expr value = site.clauses().distinct()
+                ? Comparisons.equalityKey(site.functions(), site.at(0))
+                : Decimals.value(site.at(0));
+        return unordered(site).aggregate("count", SqlType.INT8, value);
+    }
+
+    /** The engine's sum, which is of a wider type than the one given. */
+    private static Expr total(Site site, Expr value, SqlType type) {
+        return Call.of(Core.CONVERT, type, unordered(site).aggregate("sum", type, value));
+    }
+
+    private static Expr mean(Site site, Expr value, String quotient) {
+        return site.inline(quotient, site.gather("sum", value), site.gather("count", value));
+    }
+
+    private static Expr sumOfNumerics(Site site) {
+        Expr value = Decimals.value(site.at(0));
+        Optional<SqlType> type = Decimals.result(
+                Decimals.wholeDigits(value.type()) + SUM_DIGITS, value.type().scale());
+        if (value.type().isFixed() && type.isPresent()) {
+            Expr sum = total(site, value, type.get());
+            Site all = site.under(site.clauses().plain());
+            return Decimals.isRescaled(site.at(0))
+                    ? Decimals.rescaled(
+                            sum, all.aggregate("max", SqlType.INT4, Core.ifPresent(value, Decimals.scale(site.at(0)))))
+                    : sum;
+        }
+        refuseDistinct(site, "numeric without a scale");
+        Expr parts = site.call("#limbs", site.at(0));
+        SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
+        BiFunction<Integer, SqlType, Expr> part =
+                (index, as) -> Call.of(Core.CONVERT, as, site.call("#limb", parts, Expr.integer(index + 1)));
+        List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
+                .mapToObj(i -> site.cast(site.aggregate("sum", wide, part.apply(i, wide)), SqlType.TEXT))
+                .toList();
+        return site.call(
+                "#sum_of_limbs",
+                Core.array(SqlType.TEXT, limbs),
+                site.aggregate("max", SqlType.INT8, part.apply(NumericSums.LIMBS, SqlType.INT8)),
+                site.aggregate("bit_or", SqlType.INT8, part.apply(NumericSums.LIMBS + 1, SqlType.INT8)));
+    }
+
+    private static Expr sumOfIntervals(Site site) {
+        refuseDistinct(site, "interval");
+        Expr months = site.call("#whole_months", site.at(0));
+        Expr days = site.call("#day", site.at(0));
+        Expr micros = site.inline("\"#span\"($1) - ($2 * 30 + $3) * 86400000000", site.at(0), months, days);
+        return site.call(
+                "#interval_of",
+                total(site, months, SqlType.INT4),
+                total(site, days, SqlType.INT4),
+                total(site, micros, SqlType.INT8));
+    }
+
+    private static Expr extreme(Site site, String name) {
+        Expr value = site.at(0).type().is(Kind.VARCHAR) ? site.cast(site.at(0), SqlType.TEXT) : site.at(0);
+        if (Set.of(Kind.BOOL, Kind.UUID, Kind.JSON, Kind.JSONB)
+                .contains(value.type().kind())) {
+            throw Resolution.missing(name, false, List.of(value.type()));
+        }
+        Site all = site.under(site.clauses().plain());
+        Expr key = Comparisons.orderKey(site.functions(), value);
+        if (Decimals.isRescaled(value)) {
+            return Decimals.rescaled(
+                    all.aggregate(name, key.type(), key),
+                    all.aggregate("arg_" + name, SqlType.INT4, Decimals.scale(value), key));
+        }
+        return key.equals(value)
+                ? all.aggregate(name, value.type(), value)
+                : all.aggregate("arg_" + name, value.type(), value, key);
+    }
+
+    /** PostgreSQL finds distinct values by sorting, and so collects them in order. */
+    private static Site collecting(Site site) {
+        if (!site.clauses().distinct()) {
+            return site;
+        }
+        Expr value = site.at(0);
+        if (!Comparisons.orderKey(site.functions(), value).equals(value)) {
+            refuseDistinct(site, value.type().plain().toString());
+        }
+        List<SortKey> order = site.clauses().order();
+        return site.under(site.clauses()
+                .ordered(List.of(
+                        order.isEmpty()
+                                ? new SortKey(value, false, false)
+                                : order.getFirst().with(value))));
+    }
+
+    private static Expr joined(Site site) {
+        Expr separator = site.at(1);
+        if (separator.constant() != null) {
+            return collecting(site).aggregate("string_agg", SqlType.TEXT, site.at(0), separator);
+        } else if (!separator.isKnownEarly()) {
+            throw PgException.unsupported("string_agg with a separator that differs by row");
+        }
+        return site.inline(
+                "\"#join\"($1, coalesce($2, ''))",
+                site.where(site.inline("$1 IS NOT NULL")).gather("array_agg", site.at(0)),
+                separator);
+    }
+
+    static void refuseDistinct(Site site, String type) {
+        if (site.clauses().distinct()) {
+            throw PgException.unsupported("DISTINCT in this aggregate of type " + type);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidewater.dialect.function;
+
+import com.google.common.base.Splitter;
+import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.render.EngineErrors;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Transcendentals;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+
+/** Operators and functions on integers and floats. */
+final class ArithmeticFunctions {
+    private static final String INTEGERS = "int2 int4 int8";
+    private static final String FLOATS = "float4 float8";
+    private static final String ZERO_DIVISOR =
+            "CASE WHEN $1 = 0 AND $0 IS NOT NULL THEN " + EngineErrors.raise(Numerics.divisionByZero());
+
+    private ArithmeticFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("+(T)").over(INTEGERS + " numeric " + FLOATS).by(site -> site.at(0));
+        integers(table);
+        floats(table);
+        mathematics(table);
+    }
+
+    private static void integers(FunctionTable table) {
+        table.scalar("+(T, T) T").over(INTEGERS).fast("($0 + $1)").java((Long a, Long b) -> Math.addExact(a, b));
+        table.scalar("-(T, T) T").over(INTEGERS).fast("($0 - $1)").java((Long a, Long b) -> Math.subtractExact(a, b));
+        table.scalar("*(T, T) T").over(INTEGERS).fast("($0 * $1)").java((Long a, Long b) -> Math.multiplyExact(a, b));
+        table.scalar("/(T, T) T")
+                .over(INTEGERS)
+                .fast(ZERO_DIVISOR + " ELSE $0 // $1 END")
+                .java((Long a, Long b) -> Math.divideExact(a, divisor(b)));
+        table.scalar("% mod(T, T) T")
+                .over(INTEGERS)
+                .fast(ZERO_DIVISOR + " ELSE $0 % abs($1) END")
+                .java((Long a, Long b) -> a % divisor(b));
+        table.scalar("-(T) T").over(INTEGERS).fast("(- $0)").java((Long a) -> Math.negateExact(a));
+        table.scalar("abs @(T) T").over(INTEGERS).fast("abs($0)").java((Long a) -> Math.absExact(a));
+        table.scalar("&(T, T) T").over(INTEGERS).sql("($0 & $1)");
+        table.scalar("|(T, T) T").over(INTEGERS).sql("($0 | $1)");
+        table.scalar("#(T, T) T").over(INTEGERS).sql("xor($0, $1)");
+        table.scalar("~(T) T").over(INTEGERS).sql("(~ $0)");
+        table.scalar("<<(int4, int4) int4").java((Long a, Long bits) -> a.intValue() << bits.intValue());
+        table.scalar(">>(int4, int4) int4").java((Long a, Long bits) -> a.intValue() >> bits.intValue());
+        table.scalar("<<(int8, int4) int8").java((Long a, Long bits) -> a << bits.intValue());
+        table.scalar(">>(int8, int4) int8").java((Long a, Long bits) -> a >> bits.intValue());
+        table.scalar("gcd(T, T) T")
+                .over("int4 int8")
+                .java((Long a, Long b) ->
+                        BigInteger.valueOf(a).gcd(BigInteger.valueOf(b)).longValueExact());
+    }
+
+    /** The engine's floats overflow and underflow in silence, so its result stands only where it is ordinary. */
+    private static void floats(FunctionTable table) {
+        for (String type : Splitter.on(' ').split(FLOATS)) {
+            DoubleUnaryOperator round = type.equals("float4") ? value -> (float) value : value -> value;
+            String overflow = EngineErrors.raise(outOfRange("overflow"));
+            String guard = "CASE WHEN isinf($0 ? $1) AND isfinite($0) AND isfinite($1) THEN " + overflow;
+            String underflow = " THEN " + EngineErrors.raise(outOfRange("underflow")) + " ELSE $0 ? $1 END";
+            table.scalar("+(T, T) T")
+                    .over(type)
+                    .fast((guard + " ELSE $0 ? $1 END").replace('?', '+'))
+                    .java((Double a, Double b) -> checked(round.applyAsDouble(a + b), true, a, b));
+            table.scalar("-(T, T) T")
+                    .over(type)
+                    .fast((guard + " ELSE $0 ? $1 END").replace('?', '-'))
+                    .java((Double a, Double b) -> checked(round.applyAsDouble(a - b), true, a, b));
+            table.scalar("*(T, T) T")
+                    .over(type)
+                    .fast((guard + " WHEN $0 * $1 = 0 AND $0 <> 0 AND $1 <> 0" + underflow).replace('?', '*'))
+                    .java((Double a, Double b) -> checked(round.applyAsDouble(a * b), a == 0 || b == 0, a, b));
+            table.scalar("/(T, T) T").over(type).java((Double a, Double b) -> {
+                if (b == 0 && !a.isNaN()) {
+                    throw Numerics.divisionByZero();
+                }
+                return checked(round.applyAsDouble(a / b), a == 0 || b.isInfinite(), a, b);
+            });
+        }
+        for (String operator : List.of("+", "-", "*", "/")) {
+            table.scalar(operator + "(float4, float8)").as("$1::float8 " + operator + " $2");
+            table.scalar(operator + "(float8, float4)").as("$1 " + operator + " $2::float8");
+        }
+        table.scalar("-(T) T").over(FLOATS).fast("(- $0)").java((Double a) -> -a);
+        table.scalar("abs @(T) T").over(FLOATS).fast("abs($0)").java((Double a) -> Math.abs(a));
+    }
+
+    private static void mathematics(FunctionTable table) {
+        table.scalar("round(float8)").as("\"#rint\"($1)");
+        table.scalar("floor(float8) float8").fast("floor($0)").java((Double a) -> Math.floor(a));
+        table.scalar("ceil ceiling(float8) float8").fast("ceil($0)").java((Double a) -> Math.ceil(a));
+        table.scalar("trunc(float8) float8").sql("trunc($0)");
+        table.scalar("sign(float8) float8").sql("CAST(sign($0) AS DOUBLE)");
+        table.scalar("sqrt |/(float8) float8")
+                .sql("sqrt(CASE WHEN $0 < 0 THEN " + EngineErrors.raise(Transcendentals.negativeRoot())
+                        + " ELSE $0 END)");
+        table.scalar("exp(float8) float8").java((Double a) -> checked(Math.exp(a), a.isInfinite(), a));
+        table.scalar("ln(float8) float8").java((Double a) -> Math.log(positive(a)));
+        table.scalar("log log10(float8) float8").java((Double a) -> Math.log10(positive(a)));
+        table.scalar("power pow ^(float8, float8) float8").java((Double a, Double b) -> {
+            Transcendentals.checkPower(a, b, b.isNaN() || Math.floor(b) == b);
+            boolean one = a == 1 || (a == -1 && b.isInfinite());
+            return one ? 1.0 : checked(Math.pow(a, b), a == 0 || a.isInfinite() || b.isInfinite(), a, b);
+        });
+        for (String name : List.of("cbrt", "sin", "cos", "tan", "atan", "degrees", "radians")) {
+            table.scalar(name + "(float8) float8").sql(name + "($0)");
+        }
+        for (String name : List.of("asin", "acos")) {
+            table.scalar(name + "(float8) float8")
+                    .sql(name + "(CASE WHEN abs($0) > 1 AND NOT isnan($0) THEN "
+                            + EngineErrors.raise(outOfRange("input")) + " ELSE $0 END)");
+        }
+        table.scalar("atan2(float8, float8) float8").sql("atan2($0, $1)");
+        table.scalar("pi() float8").sql("pi()");
+        table.scalar("random() float8").sql("random()", Trait.VOLATILE);
+    }
+
+    /** The result, unless it overflowed from finite operands or underflowed to a zero that it cannot be. */
+    static double checked(double result, boolean canBeZero, double... operands) {
+        if (Double.isInfinite(result) && Arrays.stream(operands).noneMatch(Double::isInfinite)) {
+            throw outOfRange("overflow");
+        } else if (result == 0 && !canBeZero) {
+            throw outOfRange("underflow");
+        }
+        return result;
+    }
+
+    private static PgException outOfRange(String how) {
+        return new PgException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: " + how);
+    }
+
+    private static long divisor(long value) {
+        if (value == 0) {
+            throw Numerics.divisionByZero();
+        }
+        return value;
+    }
+
+    private static double positive(double value) {
+        Transcendentals.checkLogarithm(value);
+        return value;
+    }
+}

@@ -1,0 +1,178 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.render.EngineErrors;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Intervals;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Texts;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.Interval;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Functions on arrays of one dimension, and those that return sets. */
+public final class ArrayFunctions {
+    /** A series is built whole, outside the engine's memory limit, unless it is of integers and stands in FROM. */
+    private static final int MAX_SERIES = 2_000_000;
+
+    private static final Operation ELEMENT = Operation.sql("element", "list_extract($0, CASE WHEN $1 > 0 THEN $1 END)");
+
+    private ArrayFunctions() {}
+
+    /** The element at a position that counts from 1, even in a vector. */
+    static Expr element(Expr array, Expr position) {
+        return Call.of(ELEMENT, array.type().element(), array, Choices.once(position));
+    }
+
+    static void define(FunctionTable table) {
+        table.scalar("#subscript(E[], int4)").by(site -> element(site.at(0), site.inline("$2 + 1 - \"#first\"($1)")));
+        table.scalar("#first(E[])").by(site -> Expr.integer(site.at(0).type().isVector() ? 0 : 1));
+        table.scalar("#slice(E[], int4, int4)")
+                .as("\"#between\"($1, $2 + 1 - \"#first\"($1), $3 + 1 - \"#first\"($1))");
+        table.scalar("#between(E[], int4, int4) E[]")
+                .sql("list_slice($0, CASE WHEN $1 < 1 THEN 1 ELSE $1 END, CASE WHEN $2 < 0 THEN 0 ELSE $2 END)");
+        table.scalar("cardinality(E[]) int4").fast("CAST(len($0) AS INTEGER)").java((List<?> array) -> array.size());
+        table.scalar("array_length(E[], int4)").as("CASE WHEN $2 = 1 THEN nullif(cardinality($1), 0) END");
+        table.scalar("array_lower(E[], int4)").as("array_length($1, $2) * 0 + \"#first\"($1)");
+        table.scalar("array_upper(E[], int4)").as("array_length($1, $2) - 1 + \"#first\"($1)");
+        table.scalar("array_ndims(E[])").as("array_length($1, 1) * 0 + 1");
+        table.scalar("|| array_cat(E[], E[]) E[]")
+                .sql("CASE WHEN $0 IS NOT NULL OR $1 IS NOT NULL THEN list_concat($0, $1) END");
+        table.scalar("|| array_append(E[], E)").as("$1 || ARRAY[$2]");
+        table.scalar("|| array_prepend(E, E[])").as("ARRAY[$1] || $2");
+        table.scalar("array_position(E[], E)")
+                .by(site -> site.inline(
+                        "\"#position\"($1, $2) - 1 + \"#first\"($3)", key(site, 0), keyOfElement(site), site.at(0)));
+        table.scalar("#position(any, any) int4").sql("list_position($0, $1)");
+        table.scalar("array_remove(E[], E)")
+                .by(site -> site.call(
+                        "#where",
+                        site.at(0),
+                        Expr.Each.of(site.at(0), each -> Comparisons.isDistinct(site.functions(), each, site.at(1)))));
+        table.scalar("#where(E[], bool[]) E[]").sql("list_where($0, $1)");
+        table.scalar("@>(E[], E[])").by(site -> site.call("#has_all", key(site, 0), key(site, 1)));
+        table.scalar("<@(E[], E[])").as("$2 @> $1");
+        table.scalar("&&(E[], E[])").by(site -> site.call("#has_any", key(site, 0), key(site, 1)));
+        table.scalar("#has_all(any, any) bool")
+                .sql("CASE WHEN $0 IS NOT NULL THEN list_has_all($0, $1) AND list_count($1) = len($1) END");
+        table.scalar("#has_any(any, any) bool").sql("list_has_any($0, $1)");
+        table.scalar("array_to_string(E[], text)")
+                .by(site -> site.call("#join", printed(site, UnaryOperator.identity()), site.at(1)));
+        table.scalar("array_to_string(E[], text, text)")
+                .by(site -> site.call(
+                        "#join", printed(site, text -> site.inline("coalesce($1, $2)", text, site.at(2))), site.at(1)));
+        table.scalar("string_to_array(text, text)")
+                .as("CASE WHEN $2 IS NULL THEN \"#characters\"($1) ELSE \"#split\"($1, $2) END");
+        table.scalar("#split(text, text) text[]").java((String text, String separator) -> Texts.split(text, separator));
+        table.scalar("#characters(text) text[]")
+                .java((String text) ->
+                        text.codePoints().mapToObj(Character::toString).toList());
+        sets(table);
+    }
+
+    private static void sets(FunctionTable table) {
+        table.scalar("unnest(E[])").by(site -> Core.unnest(site.at(0)));
+        table.scalar("string_to_table(text, text)").as("unnest(string_to_array($1, $2))");
+        table.scalar("generate_subscripts(E[], int4)").as("generate_series(array_lower($1, $2), array_upper($1, $2))");
+        table.scalar("_pg_expandarray(E[])")
+                .by(site -> Core.row(
+                        List.of("x", "n"),
+                        List.of(Core.unnest(site.at(0)), site.inline("generate_series(1, cardinality($1))"))));
+        table.scalar("generate_series(T, T)").over("int4 int8 numeric").as("generate_series($1, $2, 1)");
+        table.scalar("generate_series(T, T, T)").over("int4 int8").by(site -> {
+            Expr series = site.call("#integers", site.at(0), site.at(1), site.call("#step", site.at(2)));
+            return site.cast(Core.unnest(series), site.at(0).type());
+        });
+        table.scalar("#step(int8) int8").java((Long step) -> checkedStep(step));
+        table.scalar("#integers(int8, int8, int8) int8[]")
+                .sql("generate_series($0, CASE WHEN ($1 - $0) // $2 > " + MAX_SERIES + " THEN "
+                        + EngineErrors.raise(tooLong()) + " ELSE $1 END, $2)");
+        table.scalar("generate_series(numeric, numeric, numeric)").as("unnest(\"#numerics\"($1, $2, $3))::numeric");
+        table.scalar("#numerics(numeric, numeric, numeric) text[]").java((Number first, Number last, Number step) -> {
+            long direction = checkedStep(Numerics.finite(step).signum());
+            return series(Stream.iterate(
+                            Numerics.finite(first),
+                            at -> at.compareTo(Numerics.finite(last)) != direction,
+                            at -> at.add(Numerics.finite(step)))
+                    .map(Numerics::print));
+        });
+        table.scalar("generate_series(timestamp, timestamp, interval)").by(site -> moments(site, Expr.text("UTC")));
+        table.scalar("generate_series(timestamptz, timestamptz, interval)")
+                .by(site -> moments(site, site.functions().zone()));
+        table.scalar("#moments(timestamptz, timestamptz, interval, text) text[]")
+                .javaOfAll(a -> {
+                    var step = (Interval) a.value(2);
+                    var last = (Long) a.value(1);
+                    var zone = (String) a.value(3);
+                    long direction = Long.signum(checkedStep(Intervals.span(step)));
+                    return series(Stream.iterate(
+                                    (Long) a.value(0),
+                                    at -> at.compareTo(last) != direction,
+                                    at -> Timestamps.plus(at, step, zone))
+                            .map(String::valueOf));
+                });
+        table.scalar("#of_micros(text) timestamp").sql("make_timestamp(CAST($0 AS BIGINT))");
+    }
+
+    /** The first, last and step of a call of {@code generate_series} on integers; empty for any other expression. */
+    public static List<Expr> integerSeries(Expr set) {
+        Expr bare = set.isCallOf(Core.CONVERT) ? set.children().getFirst() : set;
+        boolean series =
+                bare.isCallOf(Core.UNNEST) && bare.children().getFirst().isCallOf(FunctionTable.operation("#integers"));
+        return series ? bare.children().getFirst().children() : List.of();
+    }
+
+    private static Expr moments(Site site, Expr zone) {
+        Expr micros = site.call(
+                "#moments",
+                Core.relabel(site.at(0), SqlType.TIMESTAMPTZ),
+                Core.relabel(site.at(1), SqlType.TIMESTAMPTZ),
+                site.at(2),
+                zone);
+        return Core.relabel(
+                site.call("#of_micros", Core.unnest(micros)), site.at(0).type());
+    }
+
+    private static List<String> series(Stream<String> values) {
+        List<String> all = values.limit(MAX_SERIES + 1).toList();
+        if (all.size() > MAX_SERIES) {
+            throw tooLong();
+        }
+        return all;
+    }
+
+    private static PgException tooLong() {
+        return new PgException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "generate_series is limited to " + MAX_SERIES + " values here");
+    }
+
+    private static long checkedStep(long step) {
+        if (step == 0) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+        }
+        return step;
+    }
+
+    private static Expr key(Site site, int index) {
+        return Comparisons.equalityKey(site.functions(), site.at(index));
+    }
+
+    /** The key of the second argument, in the form that the keys of an array's elements have. */
+    private static Expr keyOfElement(Site site) {
+        Expr element = site.at(1);
+        return element.type().isFree() ? site.call("#numeric_key", element) : key(site, 1);
+    }
+
+    private static Expr printed(Site site, UnaryOperator<Expr> then) {
+        return Core.relabel(
+                Expr.Each.of(site.at(0), each -> then.apply(TextForms.print(site.functions(), each))),
+                SqlType.TEXT.array());
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidewater.dialect.function;
+
+import com.google.common.base.Splitter;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.JsonValue;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgwire.codec.PgArray;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The building blocks of {@link Casts} and {@link TextForms}. */
+final class CastFunctions {
+    private static final int FLOAT4_DIGITS = 6;
+    private static final int FLOAT8_DIGITS = 15;
+
+    private CastFunctions() {}
+
+    static void define(FunctionTable table) {
+        text(table);
+        table.scalar("#oid(int8) oid").java((Long id) -> id < 0 && id >= Integer.MIN_VALUE ? id & 0xffff_ffffL : id);
+        table.scalar("#int4_to_bool(int4) bool").fast("($0 <> 0)").java((Long number) -> number != 0);
+        table.scalar("#bool_to_int4(bool) int4").fast("CAST($0 AS INTEGER)").java((Boolean truth) -> truth);
+        table.scalar("#bool_to_text(bool) text").fast("CAST($0 AS VARCHAR)").java((Boolean truth) -> truth.toString());
+        table.scalar("#inet_to_text(text)")
+                .as("CASE WHEN $1 LIKE '%/%' THEN $1 WHEN $1 LIKE '%:%' THEN $1 || '/128' ELSE $1 || '/32' END");
+        table.scalar("#float4(float8) float4")
+                .java((Double number) -> ArithmeticFunctions.checked(number.floatValue(), number == 0, number));
+        table.scalar("#float_to_numeric(float4) numeric")
+                .java((Double number) -> Numerics.ofFloat(number, FLOAT4_DIGITS));
+        table.scalar("#float_to_numeric(float8) numeric")
+                .java((Double number) -> Numerics.ofFloat(number, FLOAT8_DIGITS));
+        table.scalar("#rint(float8) float8").java((Double number) -> Math.rint(number));
+        table.scalar("#numeric_to_int8(numeric) int8").java((Number number) -> Numerics.finite(number));
+        table.scalar("#decimal_to_float8(numeric) float8")
+                .fast("CAST(CAST($0 AS VARCHAR) AS DOUBLE)")
+                .java((Number number) -> number);
+        table.scalar("#date(timestamp) date")
+                .fast("CAST($0 AS DATE)")
+                .drifting(Timestamps.DAY, 0)
+                .java((Long micros) -> micros);
+        table.scalar("#time(timestamp) time")
+                .java((Long micros) -> Timestamps.isFinite(micros) ? Math.floorMod(micros, Timestamps.DAY) : null);
+        table.scalar("#time_to_interval(time) interval")
+                .fast("to_microseconds($0)")
+                .java((Long micros) -> new Interval(0, 0, micros));
+        table.scalar("#interval_to_time(interval) time")
+                .java((Interval span) -> Math.floorMod(span.micros(), Timestamps.DAY));
+        table.scalar("#json_to_jsonb(json)").as("$1::text::jsonb");
+        table.scalar("#jsonb_to_json(jsonb)").by(site -> Core.relabel(site.at(0), SqlType.JSON));
+        table.scalar("#json_scalar(jsonb, text) text")
+                .java((String json, String type) ->
+                        JsonValue.parse(json).require(type).json());
+    }
+
+    private static void text(FunctionTable table) {
+        for (String name : Splitter.on(' ')
+                .split(
+                        "bool int2 int4 int8 numeric float4 float8 oid name char bytea date time timestamp timestamptz interval uuid json jsonb")) {
+            SqlType type = SqlType.parse(name);
+            table.scalar("#read_T(text, text) T")
+                    .over(name)
+                    .java((String text, String zone) -> ValueText.parse(text, type, Timestamps.zone(zone)));
+        }
+        for (String name : Splitter.on(' ').split("float4 float8 bytea date time timestamp interval")) {
+            SqlType type = SqlType.parse(name);
+            table.scalar("#print(T) text")
+                    .over(name)
+                    .java((Object value) -> ValueText.print(value, type, ZoneOffset.UTC));
+        }
+        table.scalar("#print(T) text")
+                .over("int2 int4 int8 oid uuid")
+                .fast("CAST($0 AS VARCHAR)")
+                .java((Object value) -> value.toString());
+        table.scalar("#print(numeric) text").fast("$0").java((Number value) -> Numerics.print(value));
+        table.scalar("#print(bool)").as("CASE WHEN $1 THEN 't' WHEN NOT $1 THEN 'f' END");
+        table.scalar("#print(timestamptz, text) text")
+                .java((Long micros, String zone) ->
+                        ValueText.print(micros, SqlType.TIMESTAMPTZ, Timestamps.zone(zone)));
+        table.scalar("#read_array(text) text[]").java((String text) -> ValueText.elements(text, false));
+        table.scalar("#read_vector(text) text[]").java((String text) -> ValueText.elements(text, true));
+        table.scalar("#print_array(text[]) text")
+                .java((List<@Nullable String> texts) -> PgArray.of(texts).toString());
+        table.scalar("#print_vector(text[]) text").java((List<String> texts) -> String.join(" ", texts));
+        table.scalar("#print_record(text[]) text").java((List<@Nullable String> texts) -> ValueText.record(texts));
+    }
+}

@@ -1,0 +1,210 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.ValueOrder;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Equality and order for every type, by way of keys that the engine compares as PostgreSQL compares the values. */
+public final class Comparisons {
+    private static final Operation EXTREME_HIGH = extreme("greatest", 1);
+    private static final Operation EXTREME_LOW = extreme("least", -1);
+    private static final Operation SOME =
+            Operation.sql("some", "CASE WHEN list_bool_or($0) THEN true WHEN list_count($0) = len($0) THEN false END");
+
+    private Comparisons() {}
+
+    /** The key by which values group. It is the value itself wherever the engine agrees with PostgreSQL. */
+    public static Expr equalityKey(Functions functions, Expr value) {
+        return key(functions, value, false);
+    }
+
+    public static Expr orderKey(Functions functions, Expr value) {
+        return key(functions, value, true);
+    }
+
+    private static Expr key(Functions functions, Expr value, boolean ordered) {
+        SqlType type = value.type();
+        if (type.is(Kind.OPAQUE) || (ordered && (type.is(Kind.ENUM) || type.is(Kind.JSONB)))) {
+            throw PgException.unsupported((ordered ? "ordering" : "comparing") + " values of type " + type);
+        }
+        return switch (type.kind()) {
+            case UNKNOWN -> Casts.known(functions, value);
+            case NUMERIC ->
+                Decimals.value(value).type().isFixed() ? Decimals.value(value) : functions.call("#numeric_key", value);
+            case BPCHAR -> Casts.explicit(functions, value, SqlType.TEXT);
+            case INTERVAL -> functions.call("#span", value);
+            case JSONB -> functions.call("#jsonb_key", value);
+            case JSON ->
+                throw new PgException(
+                        SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
+            case ARRAY -> Expr.Each.of(value, element -> key(functions, element, ordered));
+            case RECORD -> {
+                List<Expr> keys = Core.fields(value).stream()
+                        .map(field -> key(functions, field, ordered))
+                        .toList();
+                yield keys.equals(Core.fields(value)) ? value : Core.row(Collections.nCopies(keys.size(), ""), keys);
+            }
+            default -> value;
+        };
+    }
+
+    public static Expr compare(Functions functions, Comparison comparison, Expr left, Expr right) {
+        List<Expr> keys = keys(functions, comparison, left, right);
+        return comparison.apply(keys.getFirst(), keys.getLast());
+    }
+
+    public static Expr isDistinct(Functions functions, Expr left, Expr right) {
+        if (left.isNull() || right.isNull()) {
+            return Core.not(Core.isNull(Casts.known(functions, left.isNull() ? right : left)));
+        }
+        return Call.of(Core.IS_DISTINCT, SqlType.BOOL, keys(functions, Comparison.EQUAL, left, right));
+    }
+
+    /** Two expressions, each of one of the values alone, on which the engine's comparison gives PostgreSQL's answer. */
+    public static List<Expr> keys(Functions functions, Comparison comparison, Expr left, Expr right) {
+        SqlType type = comparedAs(comparison.symbol(), left.type(), right.type());
+        if (type.is(Kind.RECORD)) {
+            throw PgException.unsupported("comparing whole rows");
+        }
+        List<Expr> both = Stream.of(left, right)
+                .map(each -> Casts.explicit(functions, each, type))
+                .toList();
+        return type.is(Kind.NUMERIC)
+                ? Decimals.comparable(functions, comparison, both.getFirst(), both.getLast())
+                : both.stream()
+                        .map(each -> key(functions, each, comparison.needsOrder()))
+                        .toList();
+    }
+
+    /** The type that the operator which PostgreSQL chooses for the two takes. */
+    static SqlType comparedAs(String symbol, SqlType left, SqlType right) {
+        List<SqlType> both = List.of(left, right);
+        Set<Kind> kinds = EnumSet.of(left.kind(), right.kind());
+        kinds.remove(Kind.UNKNOWN);
+        if (kinds.stream().allMatch(kind -> kind.isString() || (kind == Kind.CHAR && kinds.size() > 1))) {
+            return kinds.contains(Kind.BPCHAR) && !kinds.contains(Kind.TEXT) && !kinds.contains(Kind.NAME)
+                    ? SqlType.of(Kind.BPCHAR)
+                    : SqlType.TEXT;
+        }
+        SqlType common = Coercion.findCommon(both).orElseThrow(() -> Resolution.missing(symbol, true, both));
+        return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
+    }
+
+    /** {@code value IN (list)}. As in PostgreSQL, several candidates that use no column are first brought to one type. */
+    public static Expr among(Functions functions, Expr value, List<Expr> list) {
+        Map<Boolean, List<Expr>> byColumns =
+                list.stream().collect(Collectors.partitioningBy(each -> each.contains(Slot.class::isInstance)));
+        List<Expr> plain = Objects.requireNonNull(byColumns.get(false));
+        Optional<SqlType> common = Coercion.findCommon(
+                Stream.concat(Stream.of(value), plain.stream()).map(Expr::type).toList());
+        if (plain.size() < 2 || common.isEmpty()) {
+            return anyEqual(functions, value, list);
+        }
+        Expr typed = value.type().is(Kind.UNKNOWN) ? Casts.explicit(functions, value, common.get()) : value;
+        Expr listed = amongTyped(
+                functions,
+                typed,
+                plain.stream()
+                        .map(each -> Casts.explicit(functions, each, common.get()))
+                        .toList());
+        List<Expr> others = Objects.requireNonNull(byColumns.get(true));
+        return others.isEmpty() ? listed : Core.or(List.of(listed, anyEqual(functions, typed, others)));
+    }
+
+    private static Expr amongTyped(Functions functions, Expr value, List<Expr> list) {
+        List<List<Expr>> pairs = list.stream()
+                .map(each -> keys(functions, Comparison.EQUAL, value, each))
+                .toList();
+        if (pairs.stream().map(List::getFirst).distinct().count() > 1) {
+            return anyEqual(functions, value, list);
+        }
+        return Call.of(
+                Core.IN,
+                SqlType.BOOL,
+                Stream.concat(
+                                Stream.of(pairs.getFirst().getFirst()),
+                                pairs.stream().map(List::getLast))
+                        .toList());
+    }
+
+    private static Expr anyEqual(Functions functions, Expr value, List<Expr> list) {
+        return Core.or(list.stream()
+                .map(each -> compare(functions, Comparison.EQUAL, value, each))
+                .toList());
+    }
+
+    /** {@code value = ANY(array)}. */
+    public static Expr inArray(Functions functions, Expr value, Expr array) {
+        if (array.constant() instanceof List<?> elements && !elements.isEmpty()) {
+            SqlType type = array.type().element();
+            return amongTyped(
+                    functions,
+                    value,
+                    elements.stream()
+                            .map(each -> Decimals.tighten(new Expr.Constant(each, type)))
+                            .toList());
+        }
+        List<Expr> keys = keys(
+                functions,
+                Comparison.EQUAL,
+                value,
+                new Expr.Element(array.type().element()));
+        return Call.of(Core.IN_ARRAY, SqlType.BOOL, keys.getFirst(), Expr.Each.of(array, _ -> keys.getLast()));
+    }
+
+    /** Whether the test is true of some element of the array, or else unknown for some. */
+    public static Expr some(Expr array, UnaryOperator<Expr> test) {
+        return Call.of(SOME, SqlType.BOOL, Expr.Each.of(array, test));
+    }
+
+    /** GREATEST or LEAST, which pass over nulls. */
+    public static Expr extreme(Functions functions, boolean greatest, List<Expr> values) {
+        SqlType type = Coercion.common(functions, greatest ? "GREATEST" : "LEAST", values);
+        List<Expr> cast = values.stream()
+                .map(each -> Casts.explicit(functions, each, type))
+                .toList();
+        if (!type.isFree() && orderKey(functions, cast.getFirst()).equals(cast.getFirst())) {
+            return Call.of(greatest ? EXTREME_HIGH : EXTREME_LOW, type, cast);
+        }
+        return cast.stream()
+                .reduce((best, next) -> {
+                    Expr holds = compare(
+                            functions,
+                            greatest ? Comparison.AT_LEAST : Comparison.AT_MOST,
+                            Choices.once(best),
+                            Choices.once(next));
+                    return Choices.when(
+                            functions,
+                            List.of(Core.or(List.of(holds, Core.isNull(Decimals.value(next))))),
+                            List.of(best, next));
+                })
+                .orElseThrow();
+    }
+
+    private static Operation extreme(String name, int sign) {
+        return Operation.sql(name, name + "($*)")
+                .computedBy(a -> a.all().stream()
+                        .filter(Objects::nonNull)
+                        .max((x, y) -> sign * ValueOrder.compare(x, y))
+                        .orElse(null))
+                .with(Operation.Trait.LENIENT);
+    }
+}

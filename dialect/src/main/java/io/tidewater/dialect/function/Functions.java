@@ -1,0 +1,85 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.codec.Interval;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds calls for one statement, in its session's time zone. */
+public final class Functions {
+    /** Analyzes an expression in PostgreSQL's dialect in which {@code $1} and so on are the arguments. */
+    public interface Inliner {
+        Expr inline(String sql, List<Expr> arguments);
+    }
+
+    /** An overload that fits, and the arguments in its types. */
+    public record Resolved(Functions functions, Overload overload, List<Expr> arguments) {
+        public Expr build(Aggregate.Clauses clauses) {
+            return overload.builder().build(new Site(functions, arguments, clauses));
+        }
+    }
+
+    private final ZoneId zone;
+    private final ParameterTypes parameters;
+    private final Inliner inliner;
+
+    public Functions(ZoneId zone, ParameterTypes parameters, Inliner inliner) {
+        this.zone = zone.normalized().equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
+        this.parameters = parameters;
+        this.inliner = inliner;
+    }
+
+    public Expr call(String name, Expr... arguments) {
+        return resolve(name, List.of(arguments)).build(Aggregate.Clauses.NONE);
+    }
+
+    /** @throws PgException 0A000 if the table has no such name, 42883 or 42725 if no one overload fits */
+    public Resolved resolve(String name, List<Expr> arguments) {
+        List<SqlType> types = arguments.stream().map(Expr::type).toList();
+        Overload overload = Resolution.choose(name, FunctionTable.overloads(name), types);
+        SqlType element = Resolution.element(overload, types).orElseThrow();
+        List<Expr> cast = new ArrayList<>();
+        for (Expr argument : arguments) {
+            cast.add(
+                    switch (overload.parameter(cast.size())) {
+                        case Formal.Of(SqlType type) -> Casts.explicit(this, argument, type);
+                        case Formal.Wildcard.ELEMENT -> Casts.toExactly(this, argument, element);
+                        case Formal.Wildcard.ARRAY ->
+                            argument.type().is(Kind.ARRAY)
+                                            && argument.type().element().equals(element)
+                                    ? argument
+                                    : Casts.explicit(this, argument, element.array());
+                        case Formal.Wildcard _ -> Casts.known(this, argument);
+                    });
+        }
+        return new Resolved(this, overload, cast);
+    }
+
+    public Expr inline(String sql, List<Expr> arguments) {
+        return inliner.inline(sql, arguments);
+    }
+
+    /** Whether adding the interval to an instant is the same in the session's zone as in UTC. */
+    public boolean ignoresZone(Expr span) {
+        return TimeOperators.isUtc(zone())
+                || (span.constant() instanceof Interval(int months, int days, long _) && months == 0 && days == 0);
+    }
+
+    ParameterTypes parameters() {
+        return parameters;
+    }
+
+    ZoneId zoneId() {
+        return zone;
+    }
+
+    /** The session's zone as an argument. */
+    Expr zone() {
+        return Expr.text(zone.getId());
+    }
+}

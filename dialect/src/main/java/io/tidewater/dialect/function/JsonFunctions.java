@@ -1,0 +1,123 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.JsonValue;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Functions and operators that look into json and jsonb. */
+final class JsonFunctions {
+    private JsonFunctions() {}
+
+    static void define(FunctionTable table) {
+        for (String type : List.of("json", "jsonb")) {
+            table.scalar("->(T, text) T")
+                    .over(type)
+                    .java((String json, String key) ->
+                            json(JsonValue.parse(json).member(key)));
+            table.scalar("->(T, int4) T")
+                    .over(type)
+                    .java((String json, Long index) ->
+                            json(JsonValue.parse(json).element(index)));
+            table.scalar("#>(T, text[]) T")
+                    .over(type)
+                    .java((String json, List<@Nullable String> path) ->
+                            json(JsonValue.parse(json).at(path)));
+            table.scalar("->>(T, text) text")
+                    .over(type)
+                    .java((String json, String key) ->
+                            text(JsonValue.parse(json).member(key)));
+            table.scalar("->>(T, int4) text")
+                    .over(type)
+                    .java((String json, Long index) ->
+                            text(JsonValue.parse(json).element(index)));
+            table.scalar("#>>(T, text[]) text")
+                    .over(type)
+                    .java((String json, List<@Nullable String> path) ->
+                            text(JsonValue.parse(json).at(path)));
+            table.scalar("T_extract_path(T, text, text...)")
+                    .over(type)
+                    .by(site -> site.call("#>", site.at(0), path(site)));
+            table.scalar("T_extract_path_text(T, text, text...)")
+                    .over(type)
+                    .by(site -> site.call("#>>", site.at(0), path(site)));
+            table.scalar("T_typeof(T) text")
+                    .over(type)
+                    .java((String json) -> JsonValue.parse(json).type());
+            table.scalar("T_array_length(T) int4")
+                    .over(type)
+                    .java((String json) -> elements(json).size());
+            sets(table, type);
+        }
+        table.scalar("#jsonb_key(jsonb) text")
+                .java((String json) -> JsonValue.parse(json).key());
+        table.scalar("@>(jsonb, jsonb) bool")
+                .java((String json, String other) -> JsonValue.parse(json).contains(JsonValue.parse(other)));
+        table.scalar("<@(jsonb, jsonb)").as("$2 @> $1");
+        table.scalar("? jsonb_exists(jsonb, text) bool")
+                .java((String json, String key) -> JsonValue.parse(json).hasKey(key));
+        table.scalar("?| jsonb_exists_any(jsonb, text[]) bool")
+                .java((String json, List<@Nullable String> keys) ->
+                        keys.stream().filter(Objects::nonNull).anyMatch(JsonValue.parse(json)::hasKey));
+        table.scalar("?& jsonb_exists_all(jsonb, text[]) bool")
+                .java((String json, List<@Nullable String> keys) ->
+                        keys.stream().filter(Objects::nonNull).allMatch(JsonValue.parse(json)::hasKey));
+        table.scalar("||(jsonb, jsonb)").as("\"#json_concat\"($1, $2)::jsonb");
+        table.scalar("#json_concat(jsonb, jsonb) text")
+                .java((String first, String second) -> JsonValue.parse(first).concat(JsonValue.parse(second)));
+        table.scalar("-(jsonb, text) jsonb")
+                .java((String json, String key) -> JsonValue.parse(json).without(key));
+    }
+
+    private static void sets(FunctionTable table, String type) {
+        table.scalar("#elements(T) T[]")
+                .over(type)
+                .java((String json) ->
+                        elements(json).stream().map(JsonValue::json).toList());
+        table.scalar("#keys(T) text[]")
+                .over(type)
+                .java((String json) ->
+                        members(json).stream().map(JsonValue.Member::key).toList());
+        table.scalar("#values(T) T[]")
+                .over(type)
+                .java((String json) -> members(json).stream()
+                        .map(member -> member.value().json())
+                        .toList());
+        table.scalar("T_array_elements(T)").over(type).as("unnest(\"#elements\"($1))");
+        table.scalar("T_array_elements_text(T)").over(type).as("unnest(\"#elements\"($1)) #>> '{}'");
+        table.scalar("T_object_keys(T)").over(type).as("unnest(\"#keys\"($1))");
+        table.scalar("T_each(T)").over(type).by(site -> pairs(site, ""));
+        table.scalar("T_each_text(T)").over(type).by(site -> pairs(site, " #>> '{}'"));
+    }
+
+    private static Expr pairs(Site site, String then) {
+        return Core.row(
+                List.of("key", "value"),
+                List.of(site.inline("unnest(\"#keys\"($1))"), site.inline("unnest(\"#values\"($1))" + then)));
+    }
+
+    private static Expr path(Site site) {
+        return Core.array(
+                SqlType.TEXT, site.arguments().subList(1, site.arguments().size()));
+    }
+
+    private static List<JsonValue> elements(String json) {
+        return JsonValue.parse(json).require("array").elements();
+    }
+
+    private static List<JsonValue.Member> members(String json) {
+        return JsonValue.parse(json).require("object").members();
+    }
+
+    private static @Nullable String json(Optional<JsonValue> found) {
+        return found.map(JsonValue::json).orElse(null);
+    }
+
+    private static @Nullable String text(Optional<JsonValue> found) {
+        return found.map(JsonValue::text).orElse(null);
+    }
+}

@@ -1,0 +1,164 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.NumberFormat;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Transcendentals;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+
+/** Operators and functions on numerics. None passes through a double. */
+final class NumericFunctions {
+    private static final Operation ADD = exact("($0 + $1)", Numerics::add);
+    private static final Operation SUBTRACT = exact("($0 - $1)", Numerics::subtract);
+    private static final Operation MULTIPLY = exact("CAST($0 * $1 AS $T)", Numerics::multiply);
+    private static final Operation NEGATE = exact("(- $0)", Numerics::negate);
+    private static final Operation ABS = exact("abs($0)", Numerics::abs);
+    private static final Operation FLOOR =
+            exact("CAST(floor($0) AS $T)", value -> Numerics.round(value, 0, RoundingMode.FLOOR));
+    private static final Operation CEILING =
+            exact("CAST(ceil($0) AS $T)", value -> Numerics.round(value, 0, RoundingMode.CEILING));
+
+    private NumericFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("+(numeric, numeric)").by(site -> sum(site, ADD, "#add"));
+        table.scalar("-(numeric, numeric)").by(site -> sum(site, SUBTRACT, "#subtract"));
+        table.scalar("*(numeric, numeric)").by(NumericFunctions::product);
+        table.scalar("/(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divide(a, b));
+        table.scalar("% mod(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.remainder(a, b));
+        table.scalar("div(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divideWhole(a, b));
+        table.scalar("-(numeric)").by(site -> signed(site, NEGATE, "#negate"));
+        table.scalar("abs @(numeric)").by(site -> signed(site, ABS, "#abs"));
+        table.scalar("sign(numeric) numeric").java((Number a) -> Numerics.sign(a));
+        table.scalar("round(numeric)").as("round($1, 0)");
+        table.scalar("round(numeric, int4)").by(NumericFunctions::round);
+        table.scalar("trunc(numeric)").as("trunc($1, 0)");
+        table.scalar("trunc(numeric, int4) numeric")
+                .java((Number a, Long scale) -> Numerics.round(a, scale, RoundingMode.DOWN));
+        table.scalar("floor(numeric)").by(site -> whole(site, FLOOR, RoundingMode.FLOOR));
+        table.scalar("ceil ceiling(numeric)").by(site -> whole(site, CEILING, RoundingMode.CEILING));
+        table.scalar("scale(numeric) int4").java((Number a) -> a instanceof BigDecimal exact ? exact.scale() : null);
+        table.scalar("trim_scale(numeric) numeric")
+                .java((Number a) -> a instanceof BigDecimal exact ? exact.stripTrailingZeros() : a);
+        table.scalar("sqrt(numeric) numeric").java((Number a) -> Transcendentals.sqrt(Numerics.finite(a)));
+        table.scalar("exp(numeric) numeric").java((Number a) -> Transcendentals.exp(Numerics.finite(a)));
+        table.scalar("ln(numeric) numeric").java((Number a) -> Transcendentals.ln(Numerics.finite(a)));
+        table.scalar("log log10(numeric)").as("log(10, $1)");
+        table.scalar("log(numeric, numeric) numeric")
+                .java((Number a, Number b) -> Transcendentals.log(Numerics.finite(a), Numerics.finite(b)));
+        table.scalar("power pow ^(numeric, numeric) numeric")
+                .java((Number a, Number b) -> Transcendentals.power(Numerics.finite(a), Numerics.finite(b)));
+        table.scalar("width_bucket(T, T, T, int4)").over("numeric float8").as("""
+                CASE WHEN $4 <= 0 OR $2 = $3 THEN "#fail"('2201G', 'invalid bounds or count for width_bucket')::int4
+                  WHEN $1 IS NULL OR $2 + $3 + $4 IS NULL THEN NULL
+                  WHEN sign($1 - $2) = sign($2 - $3) THEN 0 WHEN sign($3 - $1) <> sign($3 - $2) THEN $4 + 1
+                  ELSE "#whole_part"($4 * ($1 - $2), $3 - $2)::int4 + 1 END""");
+        table.scalar("#whole_part(numeric, numeric)").as("div($1, $2)");
+        table.scalar("#whole_part(float8, float8)").as("trunc($1 / $2)");
+        table.scalar("to_char(numeric, text) text")
+                .java((Number a, String pattern) -> NumberFormat.format(Numerics.finite(a), pattern));
+        table.scalar("to_char(T, text)").over("int4 int8").as("to_char($1::numeric, $2)");
+        table.scalar("to_char(float8, text) text").java((Double a, String pattern) -> NumberFormat.format(a, pattern));
+        buildingBlocks(table);
+    }
+
+    private static void buildingBlocks(FunctionTable table) {
+        table.scalar("#add(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.add(a, b));
+        table.scalar("#subtract(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.subtract(a, b));
+        table.scalar("#multiply(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.multiply(a, b));
+        table.scalar("#negate(numeric) numeric").java((Number a) -> Numerics.negate(a));
+        table.scalar("#abs(numeric) numeric").java((Number a) -> Numerics.abs(a));
+        table.scalar("#round(numeric, int4, text) numeric")
+                .java((Number a, Long scale, String mode) -> Numerics.round(a, scale, RoundingMode.valueOf(mode)));
+        table.scalar("#rescale(numeric, int4) numeric")
+                .java((Number a, Long scale) -> Numerics.round(a, scale, RoundingMode.UNNECESSARY));
+        table.scalar("#fit(numeric, int4, int4) numeric")
+                .java((Number a, Long precision, Long scale) ->
+                        Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
+        table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
+        table.scalar("#bound(numeric, int4, int4, text) numeric")
+                .javaOfAll(a -> Numerics.bound(
+                        (Number) a.value(0),
+                        ((Long) a.value(1)).intValue(),
+                        ((Long) a.value(2)).intValue(),
+                        RoundingMode.valueOf((String) a.value(3))));
+    }
+
+    private static Expr sum(Site site, Operation decimal, String free) {
+        Expr left = site.at(0);
+        Expr right = site.at(1);
+        return Decimals.holding(site.arguments())
+                .flatMap(both -> Decimals.result(Decimals.wholeDigits(both) + 1, both.scale()))
+                .map(type -> Decimals.rescaled(
+                        Call.of(
+                                Core.CONVERT,
+                                type,
+                                Call.of(decimal, type, Decimals.toFixed(left, type), Decimals.toFixed(right, type))),
+                        site.inline("greatest($1, $2)", Decimals.scale(left), Decimals.scale(right))))
+                .orElseGet(() -> site.call(free, left, right));
+    }
+
+    private static Expr product(Site site) {
+        Expr left = Decimals.value(site.at(0));
+        Expr right = Decimals.value(site.at(1));
+        SqlType a = left.type();
+        SqlType b = right.type();
+        return Decimals.result(Decimals.wholeDigits(a) + Decimals.wholeDigits(b), a.scale() + b.scale())
+                .filter(_ -> a.isFixed() && b.isFixed())
+                .map(type -> {
+                    // Left to itself, the engine multiplies two 18-digit decimals in 18 digits.
+                    Expr wide = Decimals.toFixed(left, SqlType.numeric(type.precision(), a.scale()));
+                    Expr scale = site.call("+", Decimals.scale(site.at(0)), Decimals.scale(site.at(1)));
+                    return Decimals.rescaled(Call.of(MULTIPLY, type, wide, right), scale);
+                })
+                .orElseGet(() -> site.call("#multiply", site.at(0), site.at(1)));
+    }
+
+    private static Expr signed(Site site, Operation decimal, String free) {
+        Expr value = Decimals.value(site.at(0));
+        return value.type().isFixed()
+                ? Decimals.rescaled(Call.of(decimal, value.type(), value), Decimals.scale(site.at(0)))
+                : site.call(free, value);
+    }
+
+    private static Expr round(Site site) {
+        Expr value = Decimals.value(site.at(0));
+        if (value.type().isFixed()
+                && site.at(1).constant() instanceof Long scale
+                && scale >= 0
+                && scale <= SqlType.MAX_FIXED_DIGITS) {
+            Optional<SqlType> type = Decimals.result(Decimals.wholeDigits(value.type()) + 1, scale.intValue());
+            if (type.isPresent()) {
+                return Decimals.toFixed(value, type.get());
+            }
+        }
+        return site.call("#round", value, site.at(1), Expr.text(RoundingMode.HALF_UP.name()));
+    }
+
+    private static Expr whole(Site site, Operation decimal, RoundingMode mode) {
+        Expr value = Decimals.value(site.at(0));
+        return value.type().isFixed()
+                ? Call.of(
+                        decimal,
+                        Decimals.result(Decimals.wholeDigits(value.type()) + 1, 0)
+                                .orElseThrow(),
+                        value)
+                : site.call("#round", value, Expr.integer(0), Expr.text(mode.name()));
+    }
+
+    private static Operation exact(String sql, BinaryOperator<Number> body) {
+        return Operation.sql(sql, sql).computedBy(a -> body.apply((Number) a.value(0), (Number) a.value(1)));
+    }
+
+    private static Operation exact(String sql, UnaryOperator<Number> body) {
+        return Operation.sql(sql, sql).computedBy(a -> body.apply((Number) a.value(0)));
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidewater.dialect.function;
+
+import com.google.common.collect.Iterables;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.LikePatterns;
+import io.tidewater.dialect.value.Regex;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.PgArray;
+import java.util.List;
+
+/** LIKE, SIMILAR TO and regular expressions. */
+final class PatternFunctions {
+    /** A character value is matched with its padding. */
+    private static final String SUBJECTS = "text bpchar";
+
+    private PatternFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("~~(T, text)").over(SUBJECTS).by(site -> like(site, subject(site), site.at(1)));
+        table.scalar("~~*(T, text)")
+                .over(SUBJECTS)
+                .by(site -> like(site, site.call("lower", subject(site)), site.call("lower", site.at(1))));
+        table.scalar("~(T, text)").over(SUBJECTS).by(site -> site.call("regexp_like", subject(site), site.at(1)));
+        table.scalar("~*(T, text)")
+                .over(SUBJECTS)
+                .by(site -> site.call("regexp_like", subject(site), site.at(1), Expr.text("i")));
+        for (String operator : List.of("~~", "~~*", "~", "~*")) {
+            table.scalar("!" + operator + "(T, text)")
+                    .over(SUBJECTS)
+                    .by(site -> Core.not(site.call(operator, site.at(0), site.at(1))));
+        }
+        table.scalar("#like(text, text) bool").sql("($0 LIKE $1)");
+        table.scalar("#like_escaped(text, text) bool").sql("($0 LIKE $1 ESCAPE '\\')");
+        table.scalar("#like_prefix(text) text").java((String pattern) -> LikePatterns.prefix(pattern));
+        table.scalar("like_escape(text, text) text")
+                .java((String pattern, String escape) -> LikePatterns.withBackslash(pattern, escape));
+        table.scalar("similar_to_escape(text, text) text")
+                .java((String pattern, String escape) -> LikePatterns.similarToRegex(pattern, escape));
+        regularExpressions(table);
+    }
+
+    private static void regularExpressions(FunctionTable table) {
+        for (String name : List.of(
+                "regexp_like", "regexp_match", "regexp_matches", "regexp_split_to_array", "regexp_split_to_table")) {
+            table.scalar(name + "(text, text)").as(name + "($1, $2, '')");
+        }
+        table.scalar("regexp_like(text, text, text) bool")
+                .java((String s, String regex, String flags) ->
+                        single(regex, flags).isFoundIn(s));
+        table.scalar("regexp_match(text, text, text) text[]")
+                .java((String s, String regex, String flags) ->
+                        Iterables.getFirst(single(regex, flags).captures(s), null));
+        table.scalar("regexp_matches(text, text, text)").as("unnest(\"#matches\"($1, $2, $3))::text[]");
+        table.scalar("#matches(text, text, text) text[]")
+                .java((String s, String regex, String flags) -> Regex.of(regex, flags).captures(s).stream()
+                        .map(groups -> PgArray.of(groups).toString())
+                        .toList());
+        table.scalar("substring(text, text)").as("(regexp_match($1, $2))[1]");
+        table.scalar("regexp_count(text, text) int4")
+                .java((String s, String regex) -> Regex.of(regex, "").count(s));
+        table.scalar("regexp_substr(text, text) text")
+                .java((String s, String regex) -> Regex.of(regex, "").firstMatch(s));
+        table.scalar("regexp_replace(text, text, text)").as("regexp_replace($1, $2, $3, '')");
+        table.scalar("regexp_replace(text, text, text, text) text")
+                .javaOfAll(a -> Regex.of((String) a.value(1), (String) a.value(3))
+                        .replace((String) a.value(0), (String) a.value(2)));
+        table.scalar("regexp_split_to_array(text, text, text) text[]")
+                .java((String s, String regex, String flags) ->
+                        single(regex, flags).split(s));
+        table.scalar("regexp_split_to_table(text, text, text)").as("unnest(regexp_split_to_array($1, $2, $3))");
+    }
+
+    private static Expr subject(Site site) {
+        return Core.relabel(site.at(0), SqlType.TEXT);
+    }
+
+    /** Says a pattern's literal beginning separately, because a scan can prune by it. */
+    private static Expr like(Site site, Expr subject, Expr pattern) {
+        Expr prefix = site.call("#like_prefix", pattern);
+        if (pattern.constant() instanceof String text) {
+            if (prefix.equals(Expr.text(text))) {
+                return Comparison.EQUAL.apply(subject, pattern);
+            } else if (text.equals(prefix.constant() + "%")) {
+                return site.call("starts_with", subject, prefix);
+            }
+        }
+        boolean plain = pattern.constant() instanceof String text && !text.contains("\\");
+        Expr matches = site.call(plain ? "#like" : "#like_escaped", subject, pattern);
+        boolean prunes = pattern.isKnownEarly() && !prefix.equals(Expr.text("")) && subject.isRepeatable();
+        return prunes ? Core.and(List.of(site.call("starts_with", subject, prefix), matches)) : matches;
+    }
+
+    private static Regex single(String regex, String flags) {
+        if (flags.contains("g")) {
+            throw new PgException(
+                    SqlState.INVALID_PARAMETER_VALUE, "this function does not support the \"global\" option");
+        }
+        return Regex.of(regex, flags);
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.pgwire.PgException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Aggregates of spread, correlation and rank. */
+final class StatisticalFunctions {
+    private static final Operation MODE = Operation.sql("mode", "list_aggregate($0, 'mode')");
+
+    private StatisticalFunctions() {}
+
+    static void define(FunctionTable table) {
+        spread(table, "var_samp variance", true, false);
+        spread(table, "var_pop", false, false);
+        spread(table, "stddev_samp stddev", true, true);
+        spread(table, "stddev_pop", false, true);
+        table.scalar("#spread(int8, numeric, numeric, bool, bool) numeric")
+                .javaOfAll(a -> Numerics.spread(
+                        (Long) a.value(0), (Number) a.value(1), (Number) a.value(2), (Boolean) a.value(3), (Boolean)
+                                a.value(4)));
+        for (String name : List.of("covar_pop", "covar_samp", "regr_avgx", "regr_avgy")) {
+            table.aggregate(name + "(float8, float8)").by(site -> ofPairs(site, name));
+        }
+        table.aggregate("corr(float8, float8)").by(site -> unlessConstant(site, "corr", 0, 1));
+        table.aggregate("regr_slope(float8, float8)").by(site -> unlessConstant(site, "regr_slope", 1));
+        table.aggregate("regr_intercept(float8, float8)").by(site -> unlessConstant(site, "regr_intercept", 1));
+        table.aggregate("regr_r2(float8, float8)").by(site -> unlessConstant(site, "regr_r2", 1));
+        table.aggregate("regr_count(float8, float8)").by(site -> complete(site).gather("count"));
+
+        table.scalar("#fraction(float8)")
+                .as(
+                        "CASE WHEN $1 < 0 OR $1 > 1 THEN \"#fail\"('22003', 'percentile value is not between 0 and 1')::float8 ELSE $1 END");
+        table.orderedSet("percentile_cont(float8, T)").over("float8 interval").by(site -> continuous(site, site.at(0)));
+        table.orderedSet("percentile_cont(float8[], T)")
+                .over("float8 interval")
+                .by(site -> forEach(site, fraction -> continuous(site, fraction)));
+        table.orderedSet("percentile_disc(float8, any)").by(site -> discrete(site, site.at(0)));
+        table.orderedSet("percentile_disc(float8[], any)")
+                .by(site -> forEach(site, fraction -> discrete(site, fraction)));
+        table.orderedSet("mode(any)").by(site -> {
+            Expr value = site.at(0);
+            if (!value.type().is(Kind.BPCHAR)
+                    && !Comparisons.orderKey(site.functions(), value).equals(value)) {
+                throw PgException.unsupported("mode of type " + value.type().plain());
+            }
+            return Call.of(MODE, value.type(), sorted(site));
+        });
+    }
+
+    private static void spread(FunctionTable table, String names, boolean sample, boolean root) {
+        String name = names.substring(0, (names + " ").indexOf(' '));
+        table.aggregate(names + "(T)")
+                .over("float4 float8")
+                .by(site -> AggregateFunctions.unordered(site)
+                        .aggregate(name, SqlType.FLOAT8, site.cast(site.at(0), SqlType.FLOAT8)));
+        table.aggregate(names + "(T)").over("int2 int4 int8 numeric").by(site -> {
+            AggregateFunctions.refuseDistinct(site, "numeric");
+            Expr value = site.cast(Choices.once(site.at(0)), SqlType.NUMERIC);
+            return site.call(
+                    "#spread",
+                    site.gather("count", value),
+                    site.gather("sum", value),
+                    site.gather("sum", site.call("*", value, value)),
+                    new Expr.Constant(sample, SqlType.BOOL),
+                    new Expr.Constant(root, SqlType.BOOL));
+        });
+    }
+
+    private static Expr ofPairs(Site site, String name) {
+        return AggregateFunctions.unordered(site).aggregate(name, SqlType.FLOAT8, site.at(0), site.at(1));
+    }
+
+    private static Site complete(Site site) {
+        AggregateFunctions.refuseDistinct(site, "double precision");
+        return site.where(site.inline("$1 IS NOT NULL AND $2 IS NOT NULL"));
+    }
+
+    /** PostgreSQL gives null, and the engine NaN, if one of the arguments at the indexes never varies. */
+    private static Expr unlessConstant(Site site, String name, int... indexes) {
+        Site complete = complete(site);
+        List<Expr> varies = Arrays.stream(indexes)
+                .mapToObj(i ->
+                        site.inline("$1 <> $2", complete.gather("min", site.at(i)), complete.gather("max", site.at(i))))
+                .toList();
+        return Core.when(Core.and(varies), ofPairs(site, name), Expr.nothing(SqlType.FLOAT8));
+    }
+
+    /** The values of WITHIN GROUP that are not null, in its order; null if there are none. */
+    private static Expr sorted(Site site) {
+        Expr value = Choices.once(site.arguments().getLast());
+        SortKey key = site.clauses().order().getFirst().with(Comparisons.orderKey(site.functions(), value));
+        return site.under(site.clauses().ordered(List.of(key)))
+                .where(Core.not(Core.isNull(Decimals.value(value))))
+                .aggregate("list", value.type().list(), value);
+    }
+
+    private static Expr size(Site site) {
+        return site.under(site.clauses().plain())
+                .gather("count", site.arguments().getLast());
+    }
+
+    private static Expr forEach(Site site, UnaryOperator<Expr> percentile) {
+        Expr all = Expr.Each.of(site.at(0), fraction -> {
+            Expr value = percentile.apply(fraction);
+            return Casts.toExactly(site.functions(), value, value.type().plain());
+        });
+        return Core.ifPresent(sorted(site), all);
+    }
+
+    private static Expr discrete(Site site, Expr fraction) {
+        return ArrayFunctions.element(
+                sorted(site),
+                site.inline(
+                        "CASE WHEN $1 = 0 THEN 1 ELSE ceil(\"#fraction\"($1) * $2)::int4 END", fraction, size(site)));
+    }
+
+    private static Expr continuous(Site site, Expr fraction) {
+        Expr place = site.inline("\"#fraction\"($1) * ($2 - 1)", fraction, size(site));
+        Expr below = ArrayFunctions.element(sorted(site), site.inline("floor($1)::int4 + 1", place));
+        Expr above = ArrayFunctions.element(sorted(site), site.inline("ceil($1)::int4 + 1", place));
+        return site.inline(
+                "CASE WHEN $3 = floor($3) THEN $1 ELSE $1 + ($2 - $1) * ($3 - floor($3)) END", below, above, place);
+    }
+}

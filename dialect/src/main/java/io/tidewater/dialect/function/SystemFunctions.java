@@ -1,0 +1,115 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.render.EngineErrors;
+import io.tidewater.dialect.syntax.Node;
+import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.dialect.value.Texts;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.Token;
+import java.util.List;
+import java.util.Map;
+
+/** What tools use to read the catalog, and the functions that belong to no family. */
+final class SystemFunctions {
+    /** The catalogs that tools name to tell kinds of object apart, often where the engine allows no subquery. */
+    private static final Map<String, Long> FIXED_IDS = Map.of(
+            "pg_type",
+            1247L,
+            "pg_attribute",
+            1249L,
+            "pg_proc",
+            1255L,
+            "pg_class",
+            1259L,
+            "pg_database",
+            1262L,
+            "pg_constraint",
+            2606L,
+            "pg_namespace",
+            2615L,
+            "pg_extension",
+            3079L);
+
+    private SystemFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("#fail(text, text) text").java((String code, String message) -> {
+            throw new PgException(EngineErrors.state(code), message);
+        });
+        table.scalar("#row_count(int8, text, text)")
+                .as("CASE WHEN $1 < 0 THEN \"#fail\"($2, $3 || ' must not be negative')::int8 ELSE $1 END");
+        table.scalar("num_nulls(any, any...)")
+                .by(site -> site.arguments().stream()
+                        .map(each -> site.inline("($1 IS NULL)::int4", each))
+                        .reduce((a, b) -> site.call("+", a, b))
+                        .orElseThrow());
+        table.scalar("num_nonnulls(any, any...)")
+                .by(site -> site.call(
+                        "-",
+                        Expr.integer(site.arguments().size()),
+                        site.call("num_nulls", site.arguments().toArray(Expr[]::new))));
+        table.scalar("gen_random_uuid() uuid").sql("gen_random_uuid()", Operation.Trait.VOLATILE);
+        table.scalar("pg_typeof(any)")
+                .by(site -> new Expr.Constant((long) site.at(0).type().oid(), SqlType.of(Kind.REGTYPE)));
+        table.scalar("format_type(oid, int4)").as("\"#type_name\"($1, coalesce($2, -1))");
+        table.scalar("#type_name(oid, int4) text")
+                .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue())
+                        .map(type -> type.withModifier(modifier.intValue()).toString())
+                        .orElse("???"));
+        table.scalar("pg_size_pretty(int8) text").java((Long bytes) -> Texts.prettySize(bytes));
+        objectIds(table);
+    }
+
+    private static void objectIds(FunctionTable table) {
+        table.scalar("#name_part(text, int4) text").java((String name, Long fromEnd) -> {
+            List<String> parts = Lexer.tokenize(name).stream()
+                    .filter(Token::isIdentifier)
+                    .map(Token::text)
+                    .toList();
+            return fromEnd <= parts.size() ? parts.get(parts.size() - fromEnd.intValue()) : null;
+        });
+        table.scalar("#fixed_id(text) oid")
+                .java((String name) -> name.matches("\\d{1,10}")
+                        ? Long.valueOf(name)
+                        : FIXED_IDS.get(name.replaceFirst("^pg_catalog\\.", "")));
+        table.scalar("to_regclass(text)").as("""
+                (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+                 WHERE c.relname = "#name_part"($1, 1)
+                   AND (n.nspname = "#name_part"($1, 2) OR "#name_part"($1, 2) IS NULL AND n.nspname IN ('pg_catalog', 'public'))
+                 ORDER BY n.nspname LIMIT 1)::regclass""");
+        table.scalar("#read_regclass(text)").by(site -> {
+            Expr fixed = site.call("#fixed_id", site.at(0));
+            return fixed.constant() != null
+                    ? fixed
+                    : site.inline(
+                            "coalesce($2, to_regclass($1)::oid, \"#fail\"('42P01', 'relation \"' || $1 || '\" does not exist')::oid)",
+                            site.at(0),
+                            fixed);
+        });
+        table.scalar("#print_regclass(regclass)").as("""
+                coalesce((SELECT CASE WHEN n.nspname IN ('pg_catalog', 'public') THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname)
+                  FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1::oid),
+                  CASE WHEN $1::oid = 0 THEN '-' ELSE $1::oid::text END)""");
+        table.scalar("#read_regnamespace(text)").as("""
+                coalesce((SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = "#name_part"($1, 1)),
+                  "#fail"('3F000', 'schema "' || $1 || '" does not exist')::oid)""");
+        table.scalar("#print_regnamespace(regnamespace)")
+                .as("(SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1::oid)");
+        table.scalar("to_regtype(text)").as("\"#type_id\"($1)::regtype");
+        table.scalar("#type_id(text) oid").java((String name) -> {
+            Node.TypeName parsed = Parser.typeName(name);
+            return SqlTypes.find(parsed.name())
+                    .map(type -> (parsed.array() ? type.array() : type).oid())
+                    .orElse(null);
+        });
+        table.scalar("#read_regtype(text)")
+                .as("coalesce(\"#type_id\"($1), \"#fail\"('42704', 'type \"' || $1 || '\" does not exist')::oid)");
+        table.scalar("#print_regtype(regtype)").as("CASE WHEN $1::oid = 0 THEN '-' ELSE format_type($1, NULL) END");
+    }
+}

@@ -1,0 +1,128 @@
+package io.tidewater.dialect.function;
+
+import com.google.common.base.Ascii;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.pgwire.PgException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Expressions that read a value from PostgreSQL's text for it, and that print it. */
+public final class TextForms {
+    /** A value, with the text that it was read from, which a result can then carry untouched. */
+    private static final Operation DECODED = Operation.sql("decoded", "$0");
+
+    private static final Map<String, String> RELATIVE_TIMES = Map.of(
+            "now", "now()", "today", "current_date", "tomorrow", "current_date + 1", "yesterday", "current_date - 1");
+
+    private TextForms() {}
+
+    /** The type in which a scan delivers a column. */
+    public static SqlType scanned(SqlType type) {
+        return type.travelsAsText() && !type.engineName().equals("VARCHAR") ? SqlType.TEXT : type;
+    }
+
+    /** A column, from the slot in which a scan delivers it. */
+    public static Expr fromScan(Functions functions, Slot slot, SqlType type) {
+        if (type.is(Kind.OID)) {
+            // A real PostgreSQL's oid columns are mirrored as text.
+            return Call.of(Core.CONVERT, type, slot);
+        }
+        if (slot.type().equals(type)) {
+            return slot;
+        }
+        Expr value = type.kind().isObjectId() ? read(functions, slot, type) : trusted(functions, slot, type);
+        return Call.of(DECODED, type, value, slot);
+    }
+
+    /** A column, as the engine hands it to the server. */
+    public static Expr toResult(Functions functions, Expr value) {
+        if (value.isCallOf(DECODED)) {
+            return value.children().getLast();
+        }
+        return value.type().travelsAsText() ? print(functions, value) : value;
+    }
+
+    /** A quoted literal. A bad one fails at once, as in PostgreSQL. */
+    static Expr literal(Functions functions, String text, SqlType type) {
+        String relative = RELATIVE_TIMES.get(Ascii.toLowerCase(text.strip()));
+        if (relative != null && type.kind().isDateTime()) {
+            return Casts.explicit(functions, functions.inline(relative, List.of()), type);
+        }
+        SqlType scalar = type.is(Kind.ARRAY) ? type.element() : type;
+        if (!hasCodec(scalar)) {
+            return read(functions, Expr.text(text), type);
+        }
+        Function<@Nullable String, @Nullable Object> parse =
+                each -> each == null ? null : ValueText.parse(each, scalar, functions.zoneId());
+        return new Expr.Constant(
+                type.is(Kind.ARRAY)
+                        ? ValueText.elements(text, type.isVector()).stream()
+                                .map(parse)
+                                .toList()
+                        : parse.apply(text),
+                type);
+    }
+
+    static Expr read(Functions functions, Expr text, SqlType type) {
+        return switch (type.kind()) {
+            case TEXT, VARCHAR, BPCHAR, ENUM -> Core.relabel(text, type);
+            case REGCLASS, REGTYPE, REGNAMESPACE -> Core.relabel(functions.call("#read_" + type, text), type);
+            case ARRAY -> elements(functions, text, type, element -> read(functions, element, type.element()));
+            case OPAQUE, RECORD, UNKNOWN ->
+                throw PgException.unsupported("reading a value of type " + type + " from text");
+            default -> functions.call("#read_" + type.kind().catalogName(), text, functions.zone());
+        };
+    }
+
+    /** Reads what PostgreSQL printed. */
+    private static Expr trusted(Functions functions, Expr text, SqlType type) {
+        if (type.is(Kind.ARRAY)) {
+            return elements(functions, text, type, element -> trusted(functions, element, type.element()));
+        }
+        return type.engineName().equals("VARCHAR") ? Core.relabel(text, type) : read(functions, text, type);
+    }
+
+    private static Expr elements(Functions functions, Expr text, SqlType type, UnaryOperator<Expr> read) {
+        return Core.relabel(
+                Expr.Each.of(functions.call(type.isVector() ? "#read_vector" : "#read_array", text), read), type);
+    }
+
+    /** What the type's output function gives, as text. */
+    public static Expr print(Functions functions, Expr value) {
+        SqlType type = value.type();
+        return switch (type.kind()) {
+            case NUMERIC -> functions.call("#print", Decimals.free(value));
+            case REGCLASS, REGTYPE, REGNAMESPACE -> functions.call("#print_" + type, value);
+            case ARRAY -> {
+                Expr texts = Expr.Each.of(value, element -> print(functions, element));
+                yield functions.call(
+                        type.isVector() ? "#print_vector" : "#print_array", Core.relabel(texts, SqlType.TEXT.array()));
+            }
+            case RECORD -> {
+                List<Expr> texts = Core.fields(value).stream()
+                        .map(field -> print(functions, field))
+                        .toList();
+                yield Core.ifPresent(value, functions.call("#print_record", Core.array(SqlType.TEXT, texts)));
+            }
+            case TIMESTAMPTZ -> functions.call("#print", value, functions.zone());
+            default ->
+                type.engineName().equals("VARCHAR")
+                        ? Core.relabel(value, SqlType.TEXT)
+                        : functions.call("#print", value);
+        };
+    }
+
+    private static boolean hasCodec(SqlType type) {
+        return type.is(Kind.OID) || !(type.kind().isObjectId() || type.is(Kind.OPAQUE) || type.is(Kind.RECORD));
+    }
+}

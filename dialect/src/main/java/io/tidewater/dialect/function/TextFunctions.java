@@ -1,0 +1,153 @@
+package io.tidewater.dialect.function;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.render.EngineErrors;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Texts;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Functions on text and bytea. */
+final class TextFunctions {
+    private static final int BASE64_LINE = 76;
+
+    private TextFunctions() {}
+
+    static void define(FunctionTable table) {
+        joining(table);
+        slicing(table);
+        bytes(table);
+        table.scalar("length char_length character_length(text) int4")
+                .fast("CAST(length($0) AS INTEGER)")
+                .java((String s) -> Texts.length(s));
+        table.scalar("octet_length(T) int4").over("text bpchar").sql("CAST(strlen($0) AS INTEGER)");
+        table.scalar("bit_length(text)").as("octet_length($1) * 8");
+        table.scalar("lower(text) text").fast("lower($0)").java((String s) -> Texts.mapped(s, Character::toLowerCase));
+        table.scalar("upper(text) text").java((String s) -> Texts.mapped(s, Character::toUpperCase));
+        table.scalar("initcap(text) text").java((String s) -> Texts.initcap(s));
+        table.scalar("reverse(text) text")
+                .java((String s) -> new StringBuilder(s).reverse().toString());
+        table.scalar("repeat(text, int4) text").java((String s, Long count) -> Texts.repeat(s, count));
+        table.scalar("replace(text, text, text) text")
+                .java((String s, String from, String to) -> Texts.replace(s, from, to));
+        table.scalar("translate(text, text, text) text")
+                .java((String s, String from, String to) -> Texts.translate(s, from, to));
+        table.scalar("lpad(text, int4)").as("lpad($1, $2, ' ')");
+        table.scalar("rpad(text, int4)").as("rpad($1, $2, ' ')");
+        table.scalar("lpad(text, int4, text) text")
+                .java((String s, Long length, String fill) -> Texts.pad(s, length, fill, true));
+        table.scalar("rpad(text, int4, text) text")
+                .java((String s, Long length, String fill) -> Texts.pad(s, length, fill, false));
+        table.scalar("strpos position(text, text) int4").sql("CAST(strpos($0, $1) AS INTEGER)");
+        table.scalar("starts_with ^@(text, text)")
+                .by(site -> Call.of(Core.STARTS_WITH, SqlType.BOOL, site.arguments()));
+        table.scalar("ascii(text) int4").java((String s) -> s.isEmpty() ? 0 : s.codePointAt(0));
+        table.scalar("chr(int4) text").java((Long code) -> Texts.character(code));
+        table.scalar("to_hex(int4) text").java((Long number) -> Integer.toHexString(number.intValue()));
+        table.scalar("to_hex(int8) text").java((Long number) -> Long.toHexString(number));
+        table.scalar("quote_ident(text) text").java((String s) -> Texts.quoteIdentifier(s));
+        table.scalar("quote_literal(text) text").java((String s) -> Texts.quoteLiteral(s));
+        table.scalar("quote_literal(any)").as("quote_literal($1::text)");
+        table.scalar("quote_nullable(any)").as("coalesce(quote_literal($1), 'NULL')");
+    }
+
+    private static void joining(FunctionTable table) {
+        table.scalar("||(text, text) text")
+                .fast("($0 || $1)")
+                .java((String a, String b) -> Texts.join(List.of(a, b), ""));
+        table.scalar("||(text, scalar)").as("$1 || $2::text");
+        table.scalar("||(scalar, text)").as("$1::text || $2");
+        table.scalar("concat(any, any...)")
+                .by(site -> site.call("#concat", printed(site, 0).toArray(Expr[]::new)));
+        table.scalar("#concat(text...) text").sql("concat($*)");
+        table.scalar("concat_ws(text, any, any...)")
+                .by(site -> site.call("#join", Core.array(SqlType.TEXT, printed(site, 1)), site.at(0)));
+        table.scalar("#join(text[], text) text")
+                .java((List<@Nullable String> parts, String separator) ->
+                        Texts.join(parts.stream().filter(Objects::nonNull).toList(), separator));
+        table.scalar("format(text, any...)")
+                .by(site -> site.call("#format", site.at(0), Core.array(SqlType.TEXT, printed(site, 1))));
+        table.scalar("#format(text, text[]) text")
+                .java((String pattern, List<@Nullable String> values) -> Texts.format(pattern, values));
+    }
+
+    private static void slicing(FunctionTable table) {
+        table.scalar("substr substring(text, int4)").by(site -> site.call("#from", site.at(0), site.at(1)));
+        table.scalar("#from(text, int4) text").java((String s, Long from) -> Texts.slice(s, from, Integer.MAX_VALUE));
+        table.scalar("substr substring(text, int4, int4) text")
+                .fast(
+                        "CASE WHEN $2 < 0 AND $0 || $1 IS NOT NULL THEN " + EngineErrors.raise(Texts.negativeLength())
+                                + " WHEN $1 >= 1 THEN substring($0, $1, $2) WHEN $1 + $2 > 0 THEN left($0, $1 + $2 - 1) WHEN $1 + $2 <= 0 THEN left($0, 0) END")
+                .java((String s, Long from, Long count) -> Texts.substring(s, from, count));
+        table.scalar("left(text, int4) text")
+                .fast("left($0, $1)")
+                .java((String s, Long n) -> Texts.slice(s, 1, 1 + (n < 0 ? Texts.length(s) + n : n)));
+        table.scalar("right(text, int4) text").sql("right($0, $1)");
+        table.scalar("overlay(text, text, int4)").as("overlay($1, $2, $3, length($2))");
+        table.scalar("overlay(text, text, int4, int4)").as("substr($1, 1, $3 - 1) || $2 || substr($1, $3 + $4)");
+        table.scalar("split_part(text, text, int4) text")
+                .java((String s, String separator, Long n) -> Texts.splitPart(s, separator, n));
+        table.scalar("btrim(text)").as("rtrim(ltrim($1))");
+        table.scalar("ltrim(text) text")
+                .fast("ltrim($0, ' ')")
+                .java((String s) -> CharMatcher.is(' ').trimLeadingFrom(s));
+        table.scalar("rtrim(text) text")
+                .fast("rtrim($0, ' ')")
+                .java((String s) -> CharMatcher.is(' ').trimTrailingFrom(s));
+        table.scalar("btrim(text, text) text").sql("trim($0, $1)");
+        table.scalar("ltrim(text, text) text").sql("ltrim($0, $1)");
+        table.scalar("rtrim(text, text) text").sql("rtrim($0, $1)");
+    }
+
+    private static void bytes(FunctionTable table) {
+        table.scalar("length octet_length(bytea) int4").sql("CAST(octet_length($0) AS INTEGER)");
+        table.scalar("||(bytea, bytea) bytea").sql("($0 || $1)");
+        table.scalar("md5(T) text").over("text bytea").sql("md5($0)");
+        table.scalar("sha256(bytea) bytea")
+                .java((String data) -> ValueText.bytea(
+                        Hashing.sha256().hashBytes(ValueText.bytes(data)).asBytes()));
+        table.scalar("encode(bytea, text) text").java((String data, String format) -> switch (Ascii.toLowerCase(
+                format)) {
+            case "hex" -> data.substring(2);
+            case "base64" -> {
+                byte[] bytes = ValueText.bytes(data);
+                boolean endsLine = bytes.length > 0 && bytes.length % (BASE64_LINE / 4 * 3) == 0;
+                yield Base64.getMimeEncoder(BASE64_LINE, new byte[] {'\n'}).encodeToString(bytes)
+                        + (endsLine ? "\n" : "");
+            }
+            default -> throw PgException.unsupported("the encoding \"" + format + "\"");
+        });
+        table.scalar("decode(text, text) bytea").java((String text, String format) -> {
+            try {
+                return ValueText.bytea(
+                        switch (Ascii.toLowerCase(format)) {
+                            case "hex" -> HexFormat.of().parseHex(text);
+                            case "base64" ->
+                                Base64.getDecoder()
+                                        .decode(CharMatcher.anyOf(" \t\r\n").removeFrom(text));
+                            default -> throw PgException.unsupported("the encoding \"" + format + "\"");
+                        });
+            } catch (IllegalArgumentException e) {
+                throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "invalid " + format + " data", e);
+            }
+        });
+    }
+
+    private static List<Expr> printed(Site site, int first) {
+        return site.arguments().stream()
+                .skip(first)
+                .map(each -> TextForms.print(site.functions(), each))
+                .toList();
+    }
+}

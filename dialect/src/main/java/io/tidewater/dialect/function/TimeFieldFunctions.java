@@ -1,0 +1,154 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.render.EngineErrors;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.TimeField;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.codec.Interval;
+import java.math.BigDecimal;
+import java.util.Map;
+
+/** {@code extract}, {@code date_part}, {@code date_trunc} and {@code date_bin}. */
+final class TimeFieldFunctions {
+    private static final int FIELD_DIGITS = 19;
+
+    /** The fields of a finite timestamp that the engine reads as PostgreSQL does. */
+    private static final Map<TimeField, String> ENGINE_FIELDS = Map.of(
+            TimeField.MINUTE, "minute($0)",
+            TimeField.HOUR, "hour($0)",
+            TimeField.DAY, "day($0)",
+            TimeField.WEEK, "weekofyear($0)",
+            TimeField.MONTH, "month($0)",
+            TimeField.QUARTER, "quarter($0)",
+            TimeField.DOW, "dayofweek($0)",
+            TimeField.ISODOW, "isodow($0)",
+            TimeField.DOY, "dayofyear($0)");
+
+    private TimeFieldFunctions() {}
+
+    static void define(FunctionTable table) {
+        for (TimeField field : TimeField.values()) {
+            reading(table, field);
+            if (field.longest() > 0) {
+                Definition cut = table.scalar("#trunc_" + field + "(timestamp) timestamp")
+                        .drifting(field.longest(), 0);
+                boolean inEngine = field.compareTo(TimeField.SECOND) >= 0 && field.compareTo(TimeField.YEAR) <= 0;
+                (inEngine ? cut.fast("CAST(date_trunc('" + field + "', $0) AS TIMESTAMP)") : cut)
+                        .java((Long at) -> field.truncate(at));
+                // A zone has skipped a whole day before now.
+                table.scalar("#trunc_" + field + "(timestamptz, text) timestamptz")
+                        .drifting(field.longest() + Timestamps.DAY, Timestamps.DAY)
+                        .java((Long at, String zone) -> field.truncate(at, zone));
+            }
+        }
+        table.scalar("extract(text, T)")
+                .over("date time timestamp timestamptz interval")
+                .by(TimeFieldFunctions::extract);
+        table.scalar("date_part(text, T)")
+                .over("date time timestamp timestamptz")
+                .by(TimeFieldFunctions::datePart);
+        table.scalar("date_part(text, interval) float8")
+                .java((String unit, Interval span) -> TimeField.of(unit).approximate(span));
+        table.scalar("#date_part(text, timestamp) float8").java((String unit, Long at) -> {
+            TimeField field = TimeField.of(unit);
+            if (!Timestamps.isFinite(at)) {
+                return field.isMonotonic() ? at * Double.POSITIVE_INFINITY : null;
+            }
+            return field.approximate(field.read(at));
+        });
+        table.scalar("date_trunc(text, timestamp)")
+                .by(site -> truncate(
+                        site, Expr.text("UTC"), Core.relabel(site.at(1), SqlType.TIMESTAMPTZ), SqlType.TIMESTAMP));
+        table.scalar("date_trunc(text, timestamptz)")
+                .by(site -> truncate(site, site.functions().zone(), site.at(1), SqlType.TIMESTAMPTZ));
+        table.scalar("date_trunc(text, timestamptz, text)")
+                .by(site -> truncate(site, site.call("#zone", site.at(2)), site.at(1), SqlType.TIMESTAMPTZ));
+        table.scalar("date_trunc(text, interval) interval")
+                .java((String unit, Interval span) -> TimeField.of(unit).truncate(span));
+        table.scalar("#trunc(text, timestamptz, text) timestamptz")
+                .java((String unit, Long at, String zone) -> TimeField.of(unit).truncate(at, zone));
+        table.scalar("date_bin(interval, T, T) T")
+                .over("timestamp timestamptz")
+                .java((Interval stride, Long at, Long origin) -> Timestamps.bin(stride, at, origin));
+    }
+
+    private static void reading(FunctionTable table, TimeField field) {
+        PgException infinite = PgException.unsupported("extracting the " + field + " of an infinite value");
+        String guard = "CASE WHEN isinf($0) THEN " + EngineErrors.raise(infinite);
+        String sql = switch (field) {
+            case YEAR -> guard + " WHEN year($0) > 0 THEN year($0) ELSE year($0) - 1 END";
+            case EPOCH -> guard + " ELSE epoch_us($0) END";
+            default -> ENGINE_FIELDS.get(field);
+        };
+        Definition read = table.scalar("#" + field + "(timestamp) int8");
+        (sql == null ? read : read.fast(sql)).java((Long at) -> {
+            if (!Timestamps.isFinite(at) && field.isMonotonic()) {
+                throw PgException.unsupported("extracting the " + field + " of an infinite value");
+            }
+            return Timestamps.isFinite(at) ? field.read(at) : null;
+        });
+        table.scalar("#" + field + "(interval) int8").java((Interval span) -> field.read(span));
+    }
+
+    private static Expr extract(Site site) {
+        TimeField field = field(site);
+        Kind kind = site.at(1).type().kind();
+        if (kind == Kind.DATE && field.isWithinDay()) {
+            throw field.notFor("date");
+        }
+        Expr digits = site.cast(site.call("#" + field, subject(site, field)), SqlType.numeric(FIELD_DIGITS, 0));
+        Expr value = field.scale() == 0
+                ? digits
+                : site.call(
+                        "*",
+                        digits,
+                        Decimals.tighten(new Expr.Constant(BigDecimal.valueOf(1, field.scale()), SqlType.NUMERIC)));
+        return site.cast(value, SqlType.numeric(FIELD_DIGITS, kind == Kind.DATE ? 0 : field.scale()));
+    }
+
+    private static Expr datePart(Site site) {
+        TimeField field = field(site);
+        Expr subject = subject(site, field);
+        return ENGINE_FIELDS.containsKey(field)
+                ? site.cast(site.call("#" + field, subject), SqlType.FLOAT8)
+                : site.call(subject.type().is(Kind.INTERVAL) ? "date_part" : "#date_part", site.at(0), subject);
+    }
+
+    private static TimeField field(Site site) {
+        if (site.at(0).constant() instanceof String unit) {
+            return TimeField.of(unit);
+        }
+        throw PgException.unsupported("reading a field whose name is not a constant");
+    }
+
+    /** The timestamp or interval whose field is that of the call's argument. */
+    private static Expr subject(Site site, TimeField field) {
+        Expr value = site.at(1);
+        if (value.type().is(Kind.TIME) && !field.isWithinDay() && field != TimeField.EPOCH) {
+            throw field.notFor("time without time zone");
+        }
+        return switch (value.type().kind()) {
+            case TIME, INTERVAL -> site.cast(value, SqlType.INTERVAL);
+            case TIMESTAMPTZ ->
+                field == TimeField.EPOCH ? Core.relabel(value, SqlType.TIMESTAMP) : site.cast(value, SqlType.TIMESTAMP);
+            default -> site.cast(value, SqlType.TIMESTAMP);
+        };
+    }
+
+    private static Expr truncate(Site site, Expr zone, Expr instant, SqlType type) {
+        if (!(site.at(0).constant() instanceof String unit)
+                || TimeField.of(unit).longest() == 0) {
+            return Core.relabel(site.call("#trunc", site.at(0), instant, zone), type);
+        }
+        String name = "#trunc_" + TimeField.of(unit);
+        return Core.relabel(
+                TimeOperators.isUtc(zone)
+                        ? site.call(name, Core.relabel(instant, SqlType.TIMESTAMP))
+                        : site.call(name, instant, zone),
+                type);
+    }
+}

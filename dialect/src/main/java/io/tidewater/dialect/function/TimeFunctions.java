@@ -1,0 +1,73 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.value.TimeFormat;
+import io.tidewater.dialect.value.TimeReader;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.pgwire.codec.DateTimes;
+import io.tidewater.pgwire.codec.Interval;
+
+/** The clock, and making, comparing and formatting dates and times. */
+final class TimeFunctions {
+    private static final String TIMESTAMPS = "timestamp timestamptz";
+
+    private TimeFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("now current_timestamp transaction_timestamp()").by(_ -> new Expr.Clock(false));
+        table.scalar("statement_timestamp clock_timestamp()").by(_ -> new Expr.Clock(true));
+        table.scalar("current_date()").as("now()::date");
+        table.scalar("localtimestamp()").as("now()::timestamp");
+        table.scalar("localtime()").as("now()::time");
+        table.scalar("current_timestamp(int4)").as("\"#round_time\"(now(), $1)");
+        table.scalar("localtimestamp(int4)").as("\"#round_time\"(localtimestamp, $1)");
+        table.scalar("#round_time(T, int4) T")
+                .over(TIMESTAMPS)
+                .java((Long at, Long digits) -> Timestamps.round(at, digits, DateTimes.EPOCH_2000_MICROS));
+        table.scalar("#round_time(time, int4) time").java((Long at, Long digits) -> Timestamps.round(at, digits, 0));
+        table.scalar("isfinite(T) bool").over("date " + TIMESTAMPS).sql("isfinite($0)");
+        table.scalar("age(timestamp, timestamp) interval")
+                .java((Long later, Long earlier) -> Timestamps.age(later, earlier));
+        table.scalar("age(timestamptz, timestamptz)").as("age($1::timestamp, $2::timestamp)");
+        table.scalar("age(T)").over(TIMESTAMPS).as("age(current_date::timestamp, $1::timestamp)");
+        table.scalar("overlaps(T, interval, T, interval)").over(TIMESTAMPS).as("($1, $1 + $2) OVERLAPS ($3, $3 + $4)");
+        table.scalar("overlaps(T, T, T, T)").over(TIMESTAMPS + " time").as("""
+                CASE WHEN least($1, $2) > least($3, $4) THEN least($1, $2) < greatest($3, $4) OR NULL AND num_nulls($3, $4) > 0
+                  WHEN least($1, $2) < least($3, $4) THEN least($3, $4) < greatest($1, $2) OR NULL AND num_nulls($1, $2) > 0
+                  WHEN num_nulls($1, $2, $3, $4) = 0 THEN true END""");
+        making(table);
+        formatting(table);
+    }
+
+    private static void making(FunctionTable table) {
+        table.scalar("to_timestamp(float8) timestamptz").java((Double seconds) -> Timestamps.ofEpoch(seconds));
+        table.scalar("make_date(int4, int4, int4) date")
+                .java((Long year, Long month, Long day) -> Timestamps.ofDate(year, month, day));
+        table.scalar("make_time(int4, int4, float8) time")
+                .java((Long hour, Long minute, Double second) -> Timestamps.ofTime(hour, minute, second));
+        String fields = "(int4, int4, int4, int4, int4, float8";
+        table.scalar("make_timestamp" + fields + ")").as("make_date($1, $2, $3) + make_time($4, $5, $6)");
+        table.scalar("make_timestamptz" + fields + ")").as("make_timestamp($1, $2, $3, $4, $5, $6)::timestamptz");
+        table.scalar("make_interval(int4, int4, int4, int4, int4, int4, float8)")
+                .as("""
+                interval '1 month' * ($1 * 12 + $2) + interval '1 day' * ($3 * 7 + $4)
+                  + interval '1 minute' * ($5::int8 * 60 + $6) + interval '1 second' * $7""");
+    }
+
+    private static void formatting(FunctionTable table) {
+        table.scalar("to_char(timestamp, text) text")
+                .java((Long at, String pattern) -> TimeFormat.of(pattern).format(at, null));
+        table.scalar("to_char(timestamptz, text)")
+                .by(site -> site.call(
+                        "#to_char", site.at(0), site.at(1), site.functions().zone()));
+        table.scalar("#to_char(timestamptz, text, text) text")
+                .java((Long at, String pattern, String zone) ->
+                        TimeFormat.of(pattern).format(at, zone));
+        table.scalar("to_char(interval, text) text")
+                .java((Interval span, String pattern) -> TimeFormat.of(pattern).format(span));
+        table.scalar("#read_by_pattern(text, text) timestamp")
+                .java((String text, String pattern) -> TimeReader.read(text, pattern));
+        table.scalar("to_timestamp(text, text)").as("\"#read_by_pattern\"($1, $2)::timestamptz");
+        table.scalar("to_date(text, text)").as("\"#read_by_pattern\"($1, $2)::date");
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidewater.dialect.function;
+
+import static io.tidewater.dialect.value.Timestamps.DAY;
+
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Intervals;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.pgwire.codec.Interval;
+import java.time.ZoneOffset;
+
+/** Arithmetic on dates, times and intervals, and conversion between zones. */
+final class TimeOperators {
+    private static final long MAX_OFFSET = ZoneOffset.MAX.getTotalSeconds() * Timestamps.SECOND;
+    private static final String MOMENTS = "date timestamp timestamptz time";
+
+    private TimeOperators() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("#to_local(timestamptz, text) timestamp")
+                .drifting(MAX_OFFSET, MAX_OFFSET)
+                .java((Long at, String zone) -> Timestamps.toLocal(at, zone));
+        table.scalar("#to_instant(timestamp, text) timestamptz")
+                .drifting(MAX_OFFSET, MAX_OFFSET)
+                .java((Long at, String zone) -> Timestamps.toInstant(at, zone));
+        table.scalar("#zone(text) text").java((String name) -> Timestamps.zoneId(name));
+        table.scalar("#zone(interval) text")
+                .java((Interval offset) -> ZoneOffset.ofTotalSeconds(
+                                Math.toIntExact(Intervals.span(offset) / Timestamps.SECOND))
+                        .getId());
+        table.scalar("timezone(T, timestamptz)")
+                .over("text interval")
+                .by(site -> toLocal(site.functions(), site.at(1), site.call("#zone", site.at(0))));
+        table.scalar("timezone(T, timestamp)")
+                .over("text interval")
+                .by(site -> toInstant(site.functions(), site.at(1), site.call("#zone", site.at(0))));
+        moments(table);
+        intervals(table);
+    }
+
+    private static void moments(FunctionTable table) {
+        table.scalar("+(date, int4) date")
+                .fast("($0 + $1)")
+                .java((Long date, Long days) -> Timestamps.plus(date, new Interval(0, days.intValue(), 0)));
+        table.scalar("+(int4, date)").as("$2 + $1");
+        table.scalar("-(date, int4)").as("$1 + - $2");
+        table.scalar("-(date, date) int4")
+                .java((Long later, Long earlier) ->
+                        Timestamps.between(later, earlier).days());
+        table.scalar("+(date, T)").over("interval time").as("$1::timestamp + $2::interval");
+        table.scalar("+(time, date)").as("$2 + $1");
+        table.scalar("+(timestamp, interval) timestamp")
+                .fast("($0 + $1)")
+                .java((Long at, Interval span) -> Timestamps.plus(at, span));
+        table.scalar("+(timestamptz, interval)").by(TimeOperators::advance);
+        table.scalar("#plus(timestamptz, interval, text) timestamptz")
+                .java((Long at, Interval span, String zone) -> Timestamps.plus(at, span, zone));
+        table.scalar("+(time, interval) time")
+                .java((Long time, Interval span) -> Math.floorMod(time + span.micros() % DAY, DAY));
+        table.scalar("+(interval, T)").over(MOMENTS).as("$2 + $1");
+        table.scalar("-(T, interval)").over(MOMENTS).as("$1 + - $2");
+        table.scalar("-(T, T) interval")
+                .over("timestamp timestamptz")
+                .fast("($0 - $1)")
+                .java((Long later, Long earlier) -> Timestamps.between(later, earlier));
+        table.scalar("-(time, time)").as("$1::interval - $2::interval");
+    }
+
+    private static void intervals(FunctionTable table) {
+        table.scalar("+(interval, interval) interval")
+                .fast("($0 + $1)")
+                .java((Interval a, Interval b) -> Intervals.add(a, b));
+        table.scalar("-(interval, interval)").as("$1 + - $2");
+        table.scalar("-(interval) interval").fast("(- $0)").java((Interval a) -> Intervals.negate(a));
+        table.scalar("*(interval, float8) interval")
+                .java((Interval a, Double factor) -> Intervals.scale(a, part -> part * factor));
+        table.scalar("*(float8, interval)").as("$2 * $1");
+        table.scalar("/(interval, float8) interval").java((Interval a, Double divisor) -> {
+            if (divisor == 0) {
+                throw Numerics.divisionByZero();
+            }
+            return Intervals.scale(a, part -> part / divisor);
+        });
+        table.scalar("#span(interval) int8").fast("epoch_us($0)").java((Interval a) -> Intervals.span(a));
+        table.scalar("justify_hours(interval) interval").java((Interval a) -> Intervals.justifyHours(a));
+        table.scalar("justify_days(interval) interval").java((Interval a) -> Intervals.justifyDays(a));
+        table.scalar("justify_interval(interval) interval").java((Interval a) -> Intervals.justify(a));
+    }
+
+    static Expr toLocal(Functions functions, Expr instant, Expr zone) {
+        return isUtc(zone) ? Core.relabel(instant, SqlType.TIMESTAMP) : functions.call("#to_local", instant, zone);
+    }
+
+    static Expr toInstant(Functions functions, Expr local, Expr zone) {
+        return isUtc(zone) ? Core.relabel(local, SqlType.TIMESTAMPTZ) : functions.call("#to_instant", local, zone);
+    }
+
+    static boolean isUtc(Expr zone) {
+        return zone.constant() instanceof String id
+                && Timestamps.zone(id).normalized().equals(ZoneOffset.UTC);
+    }
+
+    private static Expr advance(Site site) {
+        return site.functions().ignoresZone(site.at(1))
+                ? Core.relabel(
+                        site.call("+", Core.relabel(site.at(0), SqlType.TIMESTAMP), site.at(1)), SqlType.TIMESTAMPTZ)
+                : site.call("#plus", site.at(0), site.at(1), site.functions().zone());
+    }
+}

@@ -1,0 +1,36 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import java.util.List;
+
+/** The functions that exist only over windows. */
+final class WindowFunctions {
+    private WindowFunctions() {}
+
+    static void define(FunctionTable table) {
+        for (String name : List.of("row_number", "rank", "dense_rank")) {
+            table.window(name + "()").by(site -> site.aggregate(name, SqlType.INT8));
+        }
+        for (String name : List.of("percent_rank", "cume_dist")) {
+            table.window(name + "()").by(site -> site.aggregate(name, SqlType.FLOAT8));
+        }
+        table.window("ntile(int4)")
+                .by(site -> site.cast(site.aggregate("ntile", SqlType.INT8, site.at(0)), SqlType.INT4));
+        for (String name : List.of("first_value", "last_value", "lag", "lead")) {
+            table.window(name + "(any)")
+                    .by(site -> site.aggregate(name, site.at(0).type(), site.at(0)));
+        }
+        table.window("nth_value(any, int4)").by(site -> {
+            Expr nth = site.inline(
+                    "CASE WHEN $2 < 1 THEN \"#fail\"('22023', 'argument of nth_value must be greater than zero')::int4 ELSE $2 END");
+            return site.aggregate("nth_value", site.at(0).type(), site.at(0), nth);
+        });
+        for (String name : List.of("lag", "lead")) {
+            table.window(name + "(any, int4)")
+                    .by(site -> site.aggregate(name, site.at(0).type(), site.at(0), site.at(1)));
+            table.window(name + "(E, int4, E)")
+                    .by(site -> site.aggregate(name, site.at(0).type(), site.at(0), site.at(1), site.at(2)));
+        }
+    }
+}

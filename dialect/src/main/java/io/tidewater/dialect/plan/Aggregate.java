@@ -1,0 +1,61 @@
+package io.tidewater.dialect.plan;
+
+import io.tidewater.dialect.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A call of one of the engine's aggregates or, with a window, window functions. */
+public record Aggregate(String function, SqlType type, List<Expr> arguments, Clauses clauses) implements Expr {
+
+    /** Which rows the function sees, and in what order. */
+    public record Clauses(
+            boolean distinct,
+            List<SortKey> order,
+            Expr filter,
+            @Nullable Window window) {
+        public static final Clauses NONE = new Clauses(false, List.of(), Expr.TRUE, null);
+
+        public Clauses ordered(List<SortKey> keys) {
+            return new Clauses(distinct, keys, filter, window);
+        }
+
+        /** Without DISTINCT and ORDER BY. */
+        public Clauses plain() {
+            return new Clauses(false, List.of(), filter, window);
+        }
+    }
+
+    /** The {@code frame} is SQL in which each {@code ?} stands for the next of the {@code offsets}. */
+    public record Window(List<Expr> partition, List<SortKey> order, String frame, List<Expr> offsets) {}
+
+    public boolean isWindowed() {
+        return clauses.window != null;
+    }
+
+    @Override
+    public Expr map(UnaryOperator<Expr> change) {
+        Window window = clauses.window;
+        if (window != null) {
+            window = new Window(
+                    window.partition.stream().map(change).toList(),
+                    SortKey.map(window.order, change),
+                    window.frame,
+                    window.offsets.stream().map(change).toList());
+        }
+        var changed =
+                new Clauses(clauses.distinct, SortKey.map(clauses.order, change), change.apply(clauses.filter), window);
+        return new Aggregate(function, type, arguments.stream().map(change).toList(), changed);
+    }
+
+    @Override
+    public List<Expr> children() {
+        List<Expr> children = new ArrayList<>();
+        var _ = map(child -> {
+            children.add(child);
+            return child;
+        });
+        return children;
+    }
+}

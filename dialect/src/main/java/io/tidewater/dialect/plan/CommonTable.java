@@ -1,0 +1,36 @@
+package io.tidewater.dialect.plan;
+
+/** A query of a WITH clause. A recursive one is referred to before it is complete. */
+public final class CommonTable {
+    private Plan plan;
+    private boolean recursive;
+    private int references;
+
+    public CommonTable(Plan plan) {
+        this.plan = plan;
+    }
+
+    /** Adds the recursive term to the plan that this table started with. */
+    public void recur(Plan.Combination whole) {
+        plan = whole;
+        recursive = true;
+    }
+
+    public Plan.Reference refer() {
+        references++;
+        return new Plan.Reference(
+                this, plan.slots().stream().map(slot -> new Slot(slot.type())).toList());
+    }
+
+    public Plan plan() {
+        return plan;
+    }
+
+    public boolean isRecursive() {
+        return recursive;
+    }
+
+    public int references() {
+        return references;
+    }
+}

@@ -1,0 +1,99 @@
+package io.tidewater.dialect.plan;
+
+import io.tidewater.dialect.Execution;
+import io.tidewater.dialect.plan.Operation.Arguments;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.ValueRange;
+import io.tidewater.pgwire.PgException;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the expressions that are {@linkplain Expr#isKnownEarly known early}. */
+public final class Evaluator {
+    private final @Nullable Execution execution;
+    private final @Nullable Object element;
+
+    private Evaluator(@Nullable Execution execution, @Nullable Object element) {
+        this.execution = execution;
+        this.element = element;
+    }
+
+    public static Evaluator of(Execution execution) {
+        return new Evaluator(execution, null);
+    }
+
+    /** The expression's value, if that is constant. An error is left for the run, which may never come to it. */
+    static Expr fold(Expr expression) {
+        if (!expression.isKnownEarly()
+                || expression.contains(part ->
+                        part instanceof Expr.Parameter || part instanceof Expr.Clock || part instanceof Expr.Hosted)) {
+            return expression;
+        }
+        try {
+            return new Expr.Constant(new Evaluator(null, null).value(expression), expression.type());
+        } catch (PgException _) {
+            return expression;
+        }
+    }
+
+    /** Runs a body, and gives its result the range and precision of its type. */
+    public static @Nullable Object run(Operation operation, Arguments arguments, SqlType type) {
+        try {
+            Object result = operation.body().apply(arguments);
+            return result == null ? null : ValueRange.fit(result, type);
+        } catch (ArithmeticException | DateTimeException e) {
+            throw ValueRange.outOfRange(type, e);
+        }
+    }
+
+    public @Nullable Object value(Expr expression) {
+        return switch (expression) {
+            case Expr.Constant constant -> constant.constant();
+            case Expr.Parameter parameter -> execution().parameter(parameter.index());
+            case Expr.Clock clock ->
+                clock.ofStatement() ? execution().statementTime() : execution().transactionTime();
+            case Expr.Hosted hosted -> hosted(hosted);
+            case Expr.Element _ -> element;
+            case Expr.Each each ->
+                value(each.array()) instanceof List<?> elements
+                        ? elements.stream()
+                                .map(e -> new Evaluator(execution, e).value(each.body()))
+                                .toList()
+                        : null;
+            case Call call -> call(call);
+            case Slot _, Aggregate _, Expr.Subquery _ -> throw new IllegalArgumentException("Depends on rows");
+        };
+    }
+
+    private @Nullable Object call(Call call) {
+        int size = call.children().size();
+        if (call.operation().has(Operation.Trait.LENIENT)) {
+            return run(call.operation(), new Arguments(size, i -> value(call.argument(i))), call.type());
+        }
+        List<@Nullable Object> values = values(call.children());
+        return values.contains(null) ? null : run(call.operation(), new Arguments(size, values::get), call.type());
+    }
+
+    private @Nullable String hosted(Expr.Hosted hosted) {
+        List<@Nullable Object> values = values(hosted.arguments());
+        return values.contains(null)
+                ? null
+                : execution()
+                        .call(
+                                hosted.function(),
+                                values.stream().map(String::valueOf).toList());
+    }
+
+    private List<@Nullable Object> values(List<Expr> expressions) {
+        List<@Nullable Object> values = new ArrayList<>();
+        expressions.forEach(expression -> values.add(value(expression)));
+        return values;
+    }
+
+    private Execution execution() {
+        return Objects.requireNonNull(execution);
+    }
+}

@@ -1,0 +1,185 @@
+package io.tidewater.dialect.plan;
+
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.Source;
+import io.tidewater.dialect.type.SqlType;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Rows, as an item of a FROM clause or as a whole query. */
+public sealed interface Plan {
+    Plan ONE_ROW = new Values(List.of(), List.of(List.of()));
+
+    List<Slot> slots();
+
+    default List<Plan> inputs() {
+        return List.of();
+    }
+
+    /** The expressions of this step alone. */
+    default List<Expr> expressions() {
+        return List.of();
+    }
+
+    /** Visits this step and all within it, those of subqueries included. */
+    default void walk(Consumer<Plan> visitor) {
+        visitor.accept(this);
+        inputs().forEach(input -> input.walk(visitor));
+        expressions().stream()
+                .flatMap(expression -> expression.parts().stream())
+                .filter(Expr.Subquery.class::isInstance)
+                .map(part -> ((Expr.Subquery) part).query())
+                .distinct()
+                .forEach(query -> query.walk(visitor));
+    }
+
+    /** Its slots are the table's columns as a scan delivers them. */
+    record Scan(Relation.Table table, List<Slot> slots) implements Plan {
+        public Relation.Attribute column(Slot slot) {
+            return table.columns().get(slots.indexOf(slot));
+        }
+    }
+
+    /** The right side may use the slots of the left. */
+    record Join(Source.JoinType type, Plan left, Plan right, List<Expr> on) implements Plan {
+        @Override
+        public List<Slot> slots() {
+            return Stream.concat(left.slots().stream(), right.slots().stream()).toList();
+        }
+
+        @Override
+        public List<Plan> inputs() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public List<Expr> expressions() {
+            return on;
+        }
+
+        public boolean keepsLeft() {
+            return type == Source.JoinType.LEFT || type == Source.JoinType.FULL;
+        }
+
+        public boolean keepsRight() {
+            return type == Source.JoinType.RIGHT || type == Source.JoinType.FULL;
+        }
+    }
+
+    record Values(List<Slot> slots, List<List<Expr>> rows) implements Plan {
+        @Override
+        public List<Expr> expressions() {
+            return rows.stream().flatMap(List::stream).toList();
+        }
+    }
+
+    /** The bigints from a first to a last, by a step: the three {@code expressions}. */
+    record Series(Slot slot, List<Expr> expressions) implements Plan {
+        @Override
+        public List<Slot> slots() {
+            return List.of(slot);
+        }
+    }
+
+    /** Both sides fill the same slots. */
+    record Combination(Query.SetOperator operator, boolean all, Select left, Select right) implements Plan {
+        @Override
+        public List<Slot> slots() {
+            return left.slots();
+        }
+
+        @Override
+        public List<Plan> inputs() {
+            return List.of(left, right);
+        }
+    }
+
+    /** Its slots stand for those of the common table, in order. */
+    record Reference(CommonTable table, List<Slot> slots) implements Plan {}
+
+    /**
+     * One row for each group. A key that is a slot of the input keeps that slot.
+     *
+     * @param sets by the slots of their keys
+     */
+    record Grouping(
+            Plan from, List<Expr> where, List<Projection> keys, List<List<Slot>> sets, List<Projection> aggregates)
+            implements Plan {
+        private Stream<Projection> outputs() {
+            return Stream.concat(keys.stream(), aggregates.stream());
+        }
+
+        @Override
+        public List<Slot> slots() {
+            return outputs().map(Projection::slot).toList();
+        }
+
+        @Override
+        public List<Plan> inputs() {
+            return List.of(from);
+        }
+
+        @Override
+        public List<Expr> expressions() {
+            return Stream.concat(where.stream(), outputs().map(Projection::value))
+                    .toList();
+        }
+    }
+
+    record Select(
+            List<CommonTable> with, Plan from, List<Expr> where, List<Projection> outputs, Arrangement arrangement)
+            implements Plan {
+        public static Select of(Plan from, List<Expr> where, List<Projection> outputs) {
+            return new Select(List.of(), from, where, outputs, Arrangement.NONE);
+        }
+
+        public Select projecting(List<Projection> others) {
+            return new Select(with, from, where, others, arrangement);
+        }
+
+        @Override
+        public List<Slot> slots() {
+            return outputs.stream().map(Projection::slot).toList();
+        }
+
+        @Override
+        public List<Plan> inputs() {
+            return Stream.concat(with.stream().map(CommonTable::plan), Stream.of(from))
+                    .toList();
+        }
+
+        @Override
+        public List<Expr> expressions() {
+            return Stream.of(
+                            where.stream(),
+                            outputs.stream().map(Projection::value),
+                            arrangement.distinctOn().stream(),
+                            arrangement.order().stream().map(SortKey::value),
+                            Stream.of(arrangement.limit(), arrangement.offset()))
+                    .flatMap(Function.identity())
+                    .toList();
+        }
+    }
+
+    /** Which rows a select keeps, and in what order. A limit or offset of NULL is none. */
+    record Arrangement(List<Expr> distinctOn, List<SortKey> order, Expr limit, Expr offset) {
+        public static final Arrangement NONE = ordered(List.of());
+
+        public static Arrangement ordered(List<SortKey> order) {
+            return new Arrangement(List.of(), order, Expr.nothing(SqlType.INT8), Expr.nothing(SqlType.INT8));
+        }
+
+        public boolean isCut() {
+            return !limit.isNull() || !offset.isNull();
+        }
+    }
+
+    record Projection(Slot slot, Expr value) {
+        public static Projection of(Expr value) {
+            return new Projection(new Slot(value.type()), value);
+        }
+    }
+}

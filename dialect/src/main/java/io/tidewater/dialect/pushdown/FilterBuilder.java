@@ -1,0 +1,71 @@
+package io.tidewater.dialect.pushdown;
+
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.table.filter.Filter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Turns conditions into filters, by computing their operands. */
+final class FilterBuilder {
+    private final Evaluator evaluator;
+    private boolean exact = true;
+
+    FilterBuilder(Evaluator evaluator) {
+        this.evaluator = evaluator;
+    }
+
+    /** Whether every filter built so far says all that its condition does. */
+    boolean isExact() {
+        return exact;
+    }
+
+    Filter build(Condition condition, Function<Slot, Relation.Attribute> columns) {
+        return switch (condition) {
+            case Condition.All(var terms) ->
+                all(terms.stream().map(term -> build(term, columns)).toList());
+            case Condition.Any(var terms) ->
+                any(terms.stream().map(term -> build(term, columns)).toList());
+            case Condition.Given(var truth) ->
+                Objects.equals(evaluator.value(truth), true) ? Filter.TRUE : Filter.FALSE;
+            case Condition.Missing(var slot, var isNull) -> {
+                int id = columns.apply(slot).id();
+                yield isNull ? new Filter.IsNull(id) : Filter.notNull(id);
+            }
+            case Condition.Compared(var slot, var drift, var comparison, var operand) ->
+                test(columns.apply(slot), operand, (column, value) -> column.compare(comparison, value, drift));
+            case Condition.Among(var slot, var negated, var array) ->
+                test(columns.apply(slot), array, (column, values) -> column.among((List<?>) values, negated));
+            case Condition.Prefixed(var slot, var prefix) ->
+                test(columns.apply(slot), prefix, (column, text) -> column.startingWith((String) text));
+        };
+    }
+
+    private Filter test(Relation.Attribute column, Expr operand, BiFunction<ColumnFilters, Object, Filter> test) {
+        if (!ColumnFilters.canFilter(column.type())) {
+            exact = false;
+            return Filter.TRUE;
+        }
+        Object value = evaluator.value(operand);
+        return value == null ? Filter.FALSE : test.apply(new ColumnFilters(column.id(), column.type()), value);
+    }
+
+    static Filter all(List<Filter> terms) {
+        List<Filter> kept = terms.stream()
+                .flatMap(term -> term instanceof Filter.And and ? and.terms().stream() : Stream.of(term))
+                .distinct()
+                .toList();
+        return kept.contains(Filter.FALSE) ? Filter.FALSE : kept.size() == 1 ? kept.getFirst() : new Filter.And(kept);
+    }
+
+    private static Filter any(List<Filter> terms) {
+        List<Filter> kept =
+                terms.stream().filter(term -> !term.equals(Filter.FALSE)).toList();
+        return kept.contains(Filter.TRUE) ? Filter.TRUE : kept.size() == 1 ? kept.getFirst() : new Filter.Or(kept);
+    }
+}

@@ -1,0 +1,232 @@
+package io.tidewater.dialect.pushdown;
+
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Plan.Projection;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.pushdown.ConditionReader.Origin;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Collects what a plan's conditions, joins and limits imply for each of its scans. */
+public final class Pushdown {
+    /** A condition on one slot, by which that slot is prunable. */
+    private record Fact(Slot slot, Condition condition) {}
+
+    private final List<Plan.Scan> scans;
+    private final Map<Slot, Integer> scanOf = new HashMap<>();
+    private final List<ScanHints> hints = new ArrayList<>();
+    private final List<Fact> facts = new ArrayList<>();
+    private final Flow flow = new Flow();
+
+    /** Selects whose slots other rows fill too. */
+    private final Set<Plan> arms = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private Pushdown(List<Plan.Scan> scans) {
+        this.scans = scans;
+        for (Plan.Scan scan : scans) {
+            scan.slots().forEach(slot -> scanOf.put(slot, hints.size()));
+            hints.add(new ScanHints(scan));
+        }
+    }
+
+    /** The hints for each of the scans, in their order. */
+    public static List<ScanHints> of(Plan plan, List<Plan.Scan> scans) {
+        var pushdown = new Pushdown(scans);
+        plan.walk(pushdown::visit);
+        pushdown.spread();
+        return List.copyOf(pushdown.hints);
+    }
+
+    private void visit(Plan plan) {
+        switch (plan) {
+            case Plan.Select select -> {
+                restrict(select.where(), List.of(select.from()));
+                project(select);
+                limit(select);
+            }
+            case Plan.Grouping grouping -> {
+                restrict(grouping.where(), List.of(grouping.from()));
+                grouping.keys()
+                        .forEach(key -> Origin.exactly(key.value()).ifPresent(input -> {
+                            flow.feeds(input, key.slot());
+                            if (grouping.sets().size() == 1
+                                    && grouping.from().slots().contains(input)) {
+                                flow.passesDown(key.slot(), input);
+                            }
+                        }));
+            }
+            case Plan.Join join -> {
+                List<Plan> sides = new ArrayList<>();
+                if (!join.keepsLeft()) {
+                    sides.add(join.left());
+                }
+                if (!join.keepsRight()) {
+                    sides.add(join.right());
+                }
+                restrict(join.on(), sides);
+            }
+            case Plan.Combination combination -> arms.addAll(combination.inputs());
+            case Plan.Reference reference -> refer(reference);
+            case Plan.Scan _, Plan.Values _, Plan.Series _ -> {}
+        }
+    }
+
+    /** The rows of {@code items} matter only where all the conjuncts are true. */
+    private void restrict(List<Expr> conjuncts, List<Plan> items) {
+        Set<Slot> own = items.stream().flatMap(item -> item.slots().stream()).collect(Collectors.toSet());
+        items.forEach(item -> restrictScans(conjuncts, item, false));
+        for (Expr conjunct : conjuncts) {
+            conjunct.parts().stream().distinct().forEach(part -> {
+                if (part instanceof Slot slot && own.contains(slot)) {
+                    Condition condition = new ConditionReader(List.of(slot)).read(conjunct);
+                    if (!condition.equals(Condition.ALWAYS) && !condition.acceptsNulls()) {
+                        facts.add(new Fact(slot, condition));
+                    }
+                }
+            });
+            equate(conjunct, own);
+            if (conjunct instanceof Expr.Subquery subquery) {
+                require(subquery, own);
+            }
+        }
+    }
+
+    private void restrictScans(List<Expr> conjuncts, Plan item, boolean padded) {
+        if (item instanceof Plan.Join join) {
+            restrictScans(conjuncts, join.left(), padded || join.keepsRight());
+            restrictScans(conjuncts, join.right(), padded || join.keepsLeft());
+        } else if (item instanceof Plan.Scan scan && scans.contains(scan)) {
+            var reader = new ConditionReader(scan.slots());
+            conjuncts.stream()
+                    .map(reader::read)
+                    .filter(condition -> !padded || !condition.acceptsNulls())
+                    .forEach(hints.get(scans.indexOf(scan))::add);
+        }
+    }
+
+    private void equate(Expr conjunct, Set<Slot> prunable) {
+        if (Comparison.of(conjunct).equals(Optional.of(Comparison.EQUAL))) {
+            equate(conjunct.children().get(0), conjunct.children().get(1), prunable);
+        }
+    }
+
+    private void equate(Expr first, Expr second, Set<Slot> prunable) {
+        Origin.exactly(first)
+                .ifPresent(left -> Origin.exactly(second).ifPresent(right -> {
+                    if (prunable.contains(right)) {
+                        flow.matches(left, right);
+                    }
+                    if (prunable.contains(left)) {
+                        flow.matches(right, left);
+                    }
+                }));
+    }
+
+    /** The rows of {@code own} matter only where the subquery finds a partner for them. */
+    private void require(Expr.Subquery subquery, Set<Slot> own) {
+        Plan.Select query = subquery.query();
+        if (subquery.form() == Expr.Subquery.Form.ANY && subquery.comparison() == Comparison.EQUAL) {
+            Slot column = query.slots().getFirst();
+            equate(
+                    subquery.operand(),
+                    column,
+                    Stream.concat(own.stream(), Stream.of(column)).collect(Collectors.toSet()));
+        }
+        if (subquery.form() != Expr.Subquery.Form.SCALAR) {
+            query.where().forEach(conjunct -> equate(conjunct, own));
+        }
+    }
+
+    private void project(Plan.Select select) {
+        List<Aggregate.Window> windows = select.expressions().stream()
+                .flatMap(expression -> expression.parts().stream())
+                .flatMap(part -> Stream.ofNullable(
+                        part instanceof Aggregate aggregate
+                                ? aggregate.clauses().window()
+                                : null))
+                .toList();
+        Plan.Arrangement arrangement = select.arrangement();
+        List<Slot> inputs = select.from().slots();
+        for (Projection output : select.outputs()) {
+            Origin.exactly(output.value()).ifPresent(input -> {
+                if (!arms.contains(select)) {
+                    flow.feeds(input, output.slot());
+                }
+                if (inputs.contains(input)
+                        && !arrangement.isCut()
+                        && (arrangement.distinctOn().isEmpty()
+                                || arrangement.distinctOn().contains(input))
+                        && windows.stream()
+                                .allMatch(window -> window.partition().contains(input))) {
+                    flow.passesDown(output.slot(), input);
+                }
+            });
+        }
+    }
+
+    private void refer(Plan.Reference reference) {
+        CommonTable table = reference.table();
+        for (int i = 0; i < reference.slots().size() && !table.isRecursive(); i++) {
+            flow.feeds(table.plan().slots().get(i), reference.slots().get(i));
+            if (table.references() == 1) {
+                flow.passesDown(reference.slots().get(i), table.plan().slots().get(i));
+            }
+        }
+    }
+
+    /** A scan can stop early if nothing but conditions that it tests itself comes between it and a limit. */
+    private void limit(Plan.Select select) {
+        Plan.Arrangement arrangement = select.arrangement();
+        if (!(select.from() instanceof Plan.Scan scan)
+                || !scans.contains(scan)
+                || arrangement.order().isEmpty()
+                || arrangement.limit().isNull()
+                || !arrangement.limit().isKnownEarly()
+                || !arrangement.offset().isKnownEarly()
+                || !arrangement.distinctOn().isEmpty()
+                || select.expressions().stream()
+                        .anyMatch(each ->
+                                each.contains(part -> part instanceof Aggregate || part.isCallOf(Core.UNNEST)))) {
+            return;
+        }
+        var reader = new ConditionReader(scan.slots());
+        select.where().forEach(reader::read);
+        SortKey first = arrangement.order().getFirst();
+        Origin.exactly(first.value())
+                .filter(slot -> reader.isExact() && scan.slots().contains(slot))
+                .ifPresent(slot -> hints.get(scans.indexOf(scan)).limit(first.with(slot), arrangement));
+    }
+
+    private void spread() {
+        for (Fact fact : facts) {
+            for (Slot target : flow.prunable(fact.slot, true)) {
+                if (!target.equals(fact.slot) && scanOf.get(target) instanceof Integer index) {
+                    hints.get(index).add(fact.condition, target);
+                }
+            }
+        }
+        for (int source = 0; source < scans.size(); source++) {
+            for (Slot slot : scans.get(source).slots()) {
+                for (Slot target : flow.prunable(slot, false)) {
+                    if (scanOf.get(target) instanceof Integer index && index != source) {
+                        hints.get(index).join(target, source, scans.get(source).column(slot));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.dialect.pushdown;
+
+import io.tidewater.dialect.Binding;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.filter.TopN;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one scan may leave out. It does not change once {@link Pushdown} has returned it. */
+public final class ScanHints {
+    /** If the condition was found for another slot, {@code subject} takes that slot's place. */
+    private record Entry(Condition condition, @Nullable Slot subject) {}
+
+    private record Limit(SortKey key, Expr rows, Expr offset) {}
+
+    private final Plan.Scan scan;
+    private final List<Entry> entries = new ArrayList<>();
+    private final List<SemiJoin> semiJoins = new ArrayList<>();
+    private @Nullable Limit limit;
+
+    ScanHints(Plan.Scan scan) {
+        this.scan = scan;
+    }
+
+    void add(Condition condition) {
+        entries.add(new Entry(condition, null));
+    }
+
+    void add(Condition condition, Slot subject) {
+        entries.add(new Entry(condition, subject));
+    }
+
+    void join(Slot slot, int otherScan, Relation.Attribute other) {
+        Relation.Attribute column = scan.column(slot);
+        if (ColumnFilters.haveOneForm(column.type(), other.type())) {
+            semiJoins.add(new SemiJoin(column.id(), otherScan, other.id()));
+        }
+    }
+
+    void limit(SortKey key, Plan.Arrangement arrangement) {
+        limit = new Limit(key, arrangement.limit(), arrangement.offset());
+    }
+
+    public List<SemiJoin> semiJoins() {
+        return List.copyOf(semiJoins);
+    }
+
+    public Binding.ScanBounds bind(Evaluator evaluator) {
+        var builder = new FilterBuilder(evaluator);
+        Filter filter = FilterBuilder.all(entries.stream()
+                .map(entry -> builder.build(
+                        entry.condition, slot -> scan.column(entry.subject != null ? entry.subject : slot)))
+                .toList());
+        return new Binding.ScanBounds(filter, builder.isExact() ? topN(evaluator) : null);
+    }
+
+    private @Nullable TopN topN(Evaluator evaluator) {
+        if (limit == null || !(evaluator.value(limit.rows) instanceof Long rows)) {
+            return null;
+        }
+        Relation.Attribute column = scan.column((Slot) limit.key.value());
+        long total = rows + (evaluator.value(limit.offset) instanceof Long skipped ? skipped : 0);
+        return total > 0 && ColumnFilters.canFilter(column.type())
+                ? new TopN(column.id(), limit.key.descending(), limit.key.nullsFirst(), total)
+                : null;
+    }
+}

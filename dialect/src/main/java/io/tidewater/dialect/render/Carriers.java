@@ -1,0 +1,93 @@
+package io.tidewater.dialect.render;
+
+import com.google.common.base.Ascii;
+import io.tidewater.dialect.JavaFunction.Carrier;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.JsonValue;
+import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.pgwire.codec.Interval;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** How values cross between the engine and Java: as the arguments and results of functions, and as parameters. */
+public final class Carriers {
+    private Carriers() {}
+
+    public static Carrier of(SqlType type) {
+        Kind kind = type.kind();
+        if (kind.isInteger() || kind.isObjectId() || kind == Kind.TIME) {
+            return Carrier.BIGINT;
+        }
+        if (kind.isDateTime()) {
+            return Carrier.TIMESTAMP;
+        }
+        return kind.isFloat() ? Carrier.DOUBLE : kind == Kind.BOOL ? Carrier.BOOLEAN : Carrier.VARCHAR;
+    }
+
+    /** Of arrays, only those that the engine holds as lists of text can cross. */
+    static boolean canCarry(SqlType type) {
+        return type.is(Kind.ARRAY)
+                ? type.engineName().equals("VARCHAR[]") && !type.element().is(Kind.NUMERIC)
+                : !type.is(Kind.RECORD);
+    }
+
+    /** SQL that turns an engine value into its carrier. */
+    static String load(String sql, SqlType type) {
+        return switch (type.kind()) {
+            case BYTEA -> "hex(" + sql + ")";
+            case ARRAY -> cast("to_json(" + sql + ")", "VARCHAR");
+            default -> type.engineName().equals(of(type).name()) ? sql : cast(sql, of(type).name());
+        };
+    }
+
+    /** SQL that turns a carrier into the engine's value. */
+    static String unload(String sql, SqlType type) {
+        return switch (type.kind()) {
+            case BYTEA -> "unhex(" + sql + ")";
+            case ARRAY -> "from_json(" + sql + ", '[\"VARCHAR\"]')";
+            default -> type.engineName().equals(of(type).name()) ? sql : cast(sql, type.engineName());
+        };
+    }
+
+    static String cast(String sql, String type) {
+        return "CAST(" + sql + " AS " + type + ")";
+    }
+
+    /** The Java value that a carrier stands for. */
+    public static Object read(Object carried, SqlType type) {
+        return switch (type.kind()) {
+            case NUMERIC -> Numerics.parse((String) carried);
+            case INTERVAL -> ValueText.parse((String) carried, type, ZoneOffset.UTC);
+            case BYTEA -> "\\x" + Ascii.toLowerCase((String) carried);
+            case ARRAY ->
+                JsonValue.parse((String) carried).elements().stream()
+                        .map(JsonValue::text)
+                        .toList();
+            default -> carried;
+        };
+    }
+
+    /** The carrier of a Java value. */
+    public static Object write(Object value, SqlType type) {
+        return switch (value) {
+            case Interval(int months, int days, long micros) ->
+                months + " months " + days + " days " + micros + " microseconds";
+            case Number number when type.is(Kind.NUMERIC) -> Numerics.print(number);
+            case String text when type.is(Kind.BYTEA) -> text.substring(2);
+            case List<?> texts ->
+                texts.stream()
+                        .map(text -> text == null ? "null" : JsonValue.quote((String) text))
+                        .collect(Collectors.joining(",", "[", "]"));
+            default -> value;
+        };
+    }
+
+    /** SQL for a timestamp of so many microseconds. The engine's own function refuses the infinities. */
+    static String timestamp(String micros) {
+        return "CASE %1$s WHEN %2$d THEN 'infinity'::TIMESTAMP WHEN -%2$d THEN '-infinity'::TIMESTAMP ELSE make_timestamp(%1$s) END"
+                .formatted(micros, Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,160 @@
+package io.tidewater.dialect.render;
+
+import io.tidewater.dialect.JavaFunction.Carrier;
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Operation.Trait;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Quoting;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Writes expressions. Those that are known before the query runs become the engine's parameters. */
+final class ExpressionWriter {
+    /** The nodes of an argument that may be computed twice to spare a call into Java. */
+    private static final int CHEAP_SIZE = 12;
+
+    private static final int MAX_SQL_CHARS = 16 << 20;
+
+    private final PlanWriter plans;
+    private final Map<Expr, Integer> parameters = new LinkedHashMap<>();
+    private int conditionalDepth;
+    private boolean sawVolatile;
+
+    ExpressionWriter(PlanWriter plans) {
+        this.plans = plans;
+    }
+
+    List<Expr> parameters() {
+        return List.copyOf(parameters.keySet());
+    }
+
+    boolean sawVolatile() {
+        return sawVolatile;
+    }
+
+    String write(Expr expression) {
+        // Under a condition, computing early could raise an error that no row would have met.
+        boolean early = expression.isKnownEarly() && conditionalDepth == 0 && Carriers.canCarry(expression.type());
+        String sql = switch (expression) {
+            case Expr.Constant constant -> literal(constant.constant(), constant.type());
+            case Expr.Parameter _, Expr.Clock _, Expr.Hosted _ -> parameter(expression);
+            case Slot slot -> plans.use(slot);
+            case Expr.Element _ -> "e";
+            case Expr.Each each -> "list_transform(" + write(each.array()) + ", lambda e: " + write(each.body()) + ")";
+            case Call call -> early ? parameter(call) : call(call);
+            case Aggregate aggregate -> aggregate(aggregate);
+            case Expr.Subquery subquery -> subquery(subquery);
+        };
+        if (sql.length() > MAX_SQL_CHARS) {
+            throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "an expression is too large");
+        }
+        return sql;
+    }
+
+    String list(List<Expr> expressions, String separator) {
+        return expressions.stream().map(this::write).collect(Collectors.joining(separator));
+    }
+
+    String order(List<SortKey> keys) {
+        return keys.stream()
+                .map(key -> write(key.value())
+                        + (key.descending() ? " DESC" : "")
+                        + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                .collect(Collectors.joining(", "));
+    }
+
+    private String parameter(Expr expression) {
+        String name = "$" + parameters.computeIfAbsent(expression, _ -> parameters.size() + 1);
+        Carrier carrier = Carriers.of(expression.type());
+        String carried = carrier == Carrier.TIMESTAMP
+                ? Carriers.timestamp(Carriers.cast(name, "BIGINT"))
+                : Carriers.cast(name, carrier.name());
+        return Carriers.unload(carried, expression.type());
+    }
+
+    private static String literal(@Nullable Object value, SqlType type) {
+        if (value == null) {
+            return Carriers.cast("NULL", type.engineName());
+        }
+        if (value instanceof List<?> elements) {
+            return elements.stream()
+                    .map(element -> literal(element, type.element()))
+                    .collect(Collectors.joining(", ", "CAST([", "] AS " + type.engineName() + ")"));
+        }
+        String text = Carriers.write(value, type).toString();
+        if (Carriers.of(type) == Carrier.TIMESTAMP) {
+            boolean finite = Timestamps.isFinite((Long) value);
+            return Carriers.unload(finite ? "make_timestamp(" + text + ")" : Carriers.timestamp(text), type);
+        }
+        return type.is(Kind.BYTEA)
+                ? Carriers.unload(Quoting.literal(text), type)
+                : Carriers.cast(Quoting.literal(text), type.engineName());
+    }
+
+    private String call(Call call) {
+        Operation operation = call.operation();
+        sawVolatile |= operation.isVolatile();
+        Operation.Syntax syntax = operation.syntax();
+        List<Expr> repeated =
+                operation.repeatedArguments().stream().map(call::argument).toList();
+        boolean cheap =
+                repeated.stream().allMatch(e -> e.isKnownEarly() || (Call.size(e) <= CHEAP_SIZE && e.isRepeatable()));
+        if (syntax == null || (!cheap && operation.has(Trait.EXPORTED))) {
+            String arguments = call.children().stream()
+                    .map(argument -> Carriers.load(write(argument), argument.type()))
+                    .collect(Collectors.joining(", "));
+            return Carriers.unload(operation.name() + "(" + arguments + ")", call.type());
+        }
+        int conditional = operation.has(Trait.CONDITIONAL) ? 1 : 0;
+        conditionalDepth += conditional;
+        Map<Integer, String> written = new HashMap<>();
+        String sql = syntax.write(call, i -> written.computeIfAbsent(i, _ -> write(call.argument(i))));
+        conditionalDepth -= conditional;
+        return sql;
+    }
+
+    private String aggregate(Aggregate aggregate) {
+        Aggregate.Clauses clauses = aggregate.clauses();
+        var sql = new StringBuilder(aggregate.function()).append(clauses.distinct() ? "(DISTINCT " : "(");
+        sql.append(list(aggregate.arguments(), ", "));
+        sql.append(PlanWriter.clause(" ORDER BY ", order(clauses.order()))).append(')');
+        if (!clauses.filter().equals(Expr.TRUE)) {
+            sql.append(" FILTER (WHERE ").append(write(clauses.filter())).append(')');
+        }
+        Aggregate.Window window = clauses.window();
+        if (window != null) {
+            String frame = window.frame()
+                    .replace("?", "%s")
+                    .formatted(window.offsets().stream().map(this::write).toArray());
+            sql.append(" OVER (")
+                    .append(PlanWriter.clause("PARTITION BY ", list(window.partition(), ", ")))
+                    .append(PlanWriter.clause(" ORDER BY ", order(window.order())))
+                    .append(PlanWriter.clause(" ", frame))
+                    .append(')');
+        }
+        return sql.toString();
+    }
+
+    private String subquery(Expr.Subquery subquery) {
+        String query = "(" + plans.whole(subquery.query()) + ")";
+        return switch (subquery.form()) {
+            case SCALAR -> query;
+            case EXISTS -> "EXISTS " + query;
+            case ANY ->
+                "(" + write(subquery.operand()) + " " + subquery.comparison().symbol() + " ANY " + query + ")";
+        };
+    }
+}

@@ -1,0 +1,189 @@
+package io.tidewater.dialect.render;
+
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Plan.Projection;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.Source;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Writes a plan from the top down. By the time that a step is written, all that could use its slots has been, so it
+ * leaves out the unused ones, and each scan learns which columns it must deliver.
+ */
+public final class PlanWriter {
+    private final ExpressionWriter expressions = new ExpressionWriter(this);
+    private final Map<Slot, String> used = new HashMap<>();
+    private final Map<CommonTable, String> tables = new HashMap<>();
+    private final List<Plan.Scan> scans = new ArrayList<>();
+
+    /** The query with all its outputs, in order. */
+    public String whole(Plan.Select query) {
+        query.slots().forEach(this::use);
+        return query(query);
+    }
+
+    /** The scans that were written, by their index. */
+    public List<Plan.Scan> scans() {
+        return List.copyOf(scans);
+    }
+
+    public List<ScanPlan.Output> outputs(Plan.Scan scan) {
+        return scan.slots().stream()
+                .filter(used::containsKey)
+                .map(slot -> new ScanPlan.Output(scan.column(slot), use(slot)))
+                .toList();
+    }
+
+    /** What the engine's {@code $1}, {@code $2} and so on stand for. */
+    public List<Expr> parameters() {
+        return expressions.parameters();
+    }
+
+    public boolean isVolatile() {
+        return expressions.sawVolatile();
+    }
+
+    String use(Slot slot) {
+        return used.computeIfAbsent(slot, _ -> "c" + used.size());
+    }
+
+    static String clause(String keyword, String content) {
+        return content.isEmpty() ? "" : keyword + content;
+    }
+
+    private String item(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan scan -> {
+                if (!scans.contains(scan)) {
+                    scans.add(scan);
+                }
+                yield "tidewater_scan(" + scans.indexOf(scan) + ") AS s" + scans.indexOf(scan);
+            }
+            case Plan.Join join -> join(join);
+            default -> "(" + query(plan) + ")";
+        };
+    }
+
+    private String join(Plan.Join join) {
+        String on = expressions.list(join.on(), " AND ");
+        String right = join.right() instanceof Plan.Join ? "(" + item(join.right()) + ")" : item(join.right());
+        String left = item(join.left());
+        if (on.isEmpty() && join.type() == Source.JoinType.INNER) {
+            return left + " CROSS JOIN " + right;
+        }
+        return left + " " + join.type() + " JOIN " + right + " ON " + (on.isEmpty() ? "true" : on);
+    }
+
+    private String query(Plan plan) {
+        return switch (plan) {
+            case Plan.Select select -> select(select);
+            case Plan.Grouping grouping -> grouping(grouping);
+            case Plan.Combination combination -> combination(combination);
+            case Plan.Values values -> values(values);
+            case Plan.Reference reference -> reference(reference);
+            case Plan.Series series ->
+                "SELECT * FROM generate_series(" + expressions.list(series.expressions(), ", ") + ") AS g("
+                        + use(series.slot()) + ")";
+            case Plan.Scan _, Plan.Join _ -> throw new IllegalArgumentException("Not a query: " + plan);
+        };
+    }
+
+    private String select(Plan.Select select) {
+        Plan.Arrangement arrangement = select.arrangement();
+        String outputs = projections(select.outputs().stream()
+                .filter(output -> used.containsKey(output.slot()) || Core.returnsSet(output.value()))
+                .toList());
+        String distinct = expressions.list(arrangement.distinctOn(), ", ");
+        String tail = clause(" ORDER BY ", expressions.order(arrangement.order()))
+                + (arrangement.limit().isNull() ? "" : " LIMIT " + expressions.write(arrangement.limit()))
+                + (arrangement.offset().isNull() ? "" : " OFFSET " + expressions.write(arrangement.offset()));
+        String rows = rows(select.from(), select.where());
+        return with(select.with()) + "SELECT " + (distinct.isEmpty() ? "" : "DISTINCT ON (" + distinct + ") ")
+                + (outputs.isEmpty() ? "1" : outputs) + rows + tail;
+    }
+
+    private String rows(Plan from, List<Expr> where) {
+        String condition = clause(" WHERE ", expressions.list(where, " AND "));
+        return from.equals(Plan.ONE_ROW) ? condition : " FROM " + item(from) + condition;
+    }
+
+    private String projections(List<Projection> projections) {
+        return projections.stream()
+                .map(each -> expressions.write(each.value())
+                        + (each.value().equals(each.slot()) ? "" : " AS " + use(each.slot())))
+                .collect(Collectors.joining(", "));
+    }
+
+    private String names(List<Slot> slots) {
+        return slots.stream().map(this::use).collect(Collectors.joining(", "));
+    }
+
+    private String grouping(Plan.Grouping grouping) {
+        List<Projection> outputs = new ArrayList<>(grouping.keys());
+        grouping.aggregates().stream()
+                .filter(each -> used.containsKey(each.slot()))
+                .forEach(outputs::add);
+        String columns = outputs.isEmpty() ? "count(*)" : projections(outputs);
+        String groups = grouping.sets().size() == 1
+                ? names(grouping.sets().getFirst())
+                : grouping.sets().stream()
+                        .map(set -> "(" + names(set) + ")")
+                        .collect(Collectors.joining(", ", "GROUPING SETS (", ")"));
+        return "SELECT " + columns + rows(grouping.from(), grouping.where()) + clause(" GROUP BY ", groups);
+    }
+
+    private String combination(Plan.Combination combination) {
+        if (combination.operator() != Query.SetOperator.UNION || !combination.all()) {
+            combination.slots().forEach(this::use);
+        }
+        return "(" + select(combination.left()) + ") " + combination.operator() + (combination.all() ? " ALL (" : " (")
+                + select(combination.right()) + ")";
+    }
+
+    private String values(Plan.Values values) {
+        if (values.slots().isEmpty()) {
+            return "SELECT 1";
+        }
+        return values.rows().stream()
+                .map(row -> "(" + expressions.list(row, ", ") + ")")
+                .collect(Collectors.joining(", ", "SELECT * FROM (VALUES ", ") AS v(" + names(values.slots()) + ")"));
+    }
+
+    private String reference(Plan.Reference reference) {
+        List<Slot> sources = reference.table().plan().slots();
+        String columns = projections(IntStream.range(0, sources.size())
+                .mapToObj(i -> new Projection(reference.slots().get(i), sources.get(i)))
+                .filter(each -> used.containsKey(each.slot()))
+                .toList());
+        String name = tables.computeIfAbsent(reference.table(), _ -> "w" + tables.size());
+        return "SELECT " + (columns.isEmpty() ? "1" : columns) + " FROM " + name;
+    }
+
+    /** Later tables may use earlier ones, so they are written first. */
+    private String with(List<CommonTable> with) {
+        Deque<String> definitions = new ArrayDeque<>();
+        for (CommonTable table : with.reversed()) {
+            if (tables.containsKey(table)) {
+                if (table.isRecursive()) {
+                    table.plan().slots().forEach(this::use);
+                }
+                String how = table.isRecursive() ? "" : table.references() > 1 ? "MATERIALIZED " : "NOT MATERIALIZED ";
+                definitions.addFirst(tables.get(table) + " AS " + how + "(" + query(table.plan()) + ")");
+            }
+        }
+        String keyword = with.stream().anyMatch(CommonTable::isRecursive) ? "WITH RECURSIVE " : "WITH ";
+        return definitions.isEmpty() ? "" : keyword + String.join(", ", definitions) + " ";
+    }
+}

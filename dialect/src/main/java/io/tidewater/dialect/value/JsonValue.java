@@ -1,0 +1,221 @@
+package io.tidewater.dialect.value;
+
+import com.google.common.collect.Lists;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Valid JSON, kept as its text. PostgreSQL hands out the parts of a json value as they were written, and those of a
+ * jsonb's text are in its normal form already, so one way of slicing serves both.
+ */
+public record JsonValue(String json) {
+    private static final String ESCAPED = "\"\\\b\f\n\r\t/";
+    private static final String ESCAPES = "\"\\bfnrt/";
+
+    public record Member(String key, JsonValue value) {}
+
+    public static JsonValue parse(String json) {
+        return new JsonValue(json.strip());
+    }
+
+    public static String quote(String text) {
+        var out = new StringBuilder("\"");
+        text.chars().forEach(c -> {
+            int escape = c == '/' ? -1 : ESCAPED.indexOf(c);
+            if (escape >= 0) {
+                out.append('\\').append(ESCAPES.charAt(escape));
+            } else if (c < ' ') {
+                out.append("\\u%04x".formatted(c));
+            } else {
+                out.append((char) c);
+            }
+        });
+        return out.append('"').toString();
+    }
+
+    /** As {@code json_typeof} names it. */
+    public String type() {
+        return switch (json.charAt(0)) {
+            case '{' -> "object";
+            case '[' -> "array";
+            case '"' -> "string";
+            case 't', 'f' -> "boolean";
+            case 'n' -> "null";
+            default -> "number";
+        };
+    }
+
+    public boolean isObject() {
+        return json.charAt(0) == '{';
+    }
+
+    public boolean isArray() {
+        return json.charAt(0) == '[';
+    }
+
+    /** This value, if it has the type. */
+    public JsonValue require(String type) {
+        if (!type().equals(type)) {
+            throw new PgException(
+                    SqlState.INVALID_PARAMETER_VALUE, "expected a JSON " + type + ", not a JSON " + type());
+        }
+        return this;
+    }
+
+    /** A string's content, nothing for JSON's null, and any other value's JSON. */
+    public @Nullable String text() {
+        return json.charAt(0) == '"' ? unquoted() : json.equals("null") ? null : json;
+    }
+
+    /** Empty unless this is an array. */
+    public List<JsonValue> elements() {
+        return isArray() ? parts() : List.of();
+    }
+
+    /** Empty unless this is an object. */
+    public List<Member> members() {
+        return isObject()
+                ? Lists.partition(parts(), 2).stream()
+                        .map(pair -> new Member(pair.getFirst().unquoted(), pair.getLast()))
+                        .toList()
+                : List.of();
+    }
+
+    /** Of equal keys the last counts. */
+    public Optional<JsonValue> member(String key) {
+        return members().reversed().stream()
+                .filter(member -> member.key.equals(key))
+                .findFirst()
+                .map(Member::value);
+    }
+
+    /** A negative index counts from the end. */
+    public Optional<JsonValue> element(long index) {
+        List<JsonValue> elements = elements();
+        long at = index < 0 ? elements.size() + index : index;
+        return at >= 0 && at < elements.size() ? Optional.of(elements.get((int) at)) : Optional.empty();
+    }
+
+    public Optional<JsonValue> at(List<@Nullable String> path) {
+        Optional<JsonValue> found = Optional.of(this);
+        for (String step : path) {
+            found = step == null ? Optional.empty() : found.flatMap(value -> value.step(step));
+        }
+        return found;
+    }
+
+    private Optional<JsonValue> step(String step) {
+        return isArray() && step.matches("\\s*[+-]?\\d{1,18}") ? element(Long.parseLong(step.strip())) : member(step);
+    }
+
+    /** Whether the key is one of an object's, or a string in an array, or this string. */
+    public boolean hasKey(String key) {
+        var quoted = new JsonValue(quote(key));
+        return member(key).isPresent() || elements().contains(quoted) || equals(quoted);
+    }
+
+    /** jsonb's {@code @>}. At the top an array also contains each of its scalars. */
+    public boolean contains(JsonValue other) {
+        return isArray() && !other.isArray() && !other.isObject()
+                ? holds(new JsonValue("[" + other.json + "]"))
+                : holds(other);
+    }
+
+    private boolean holds(JsonValue other) {
+        if (isObject() && other.isObject()) {
+            return other.members().stream()
+                    .allMatch(wanted -> member(wanted.key)
+                            .filter(value -> value.holds(wanted.value))
+                            .isPresent());
+        }
+        if (isArray() && other.isArray()) {
+            List<JsonValue> elements = elements();
+            return other.elements().stream()
+                    .allMatch(wanted -> elements.stream().anyMatch(element -> element.holds(wanted)));
+        }
+        return type().equals(other.type()) && key().equals(other.key());
+    }
+
+    /** JSON for jsonb's {@code ||}: two objects merge, and anything else joins as arrays. */
+    public String concat(JsonValue other) {
+        boolean objects = isObject() && other.isObject();
+        return Stream.of(this, other)
+                .map(each -> objects || each.isArray() ? each.json.substring(1, each.json.length() - 1) : each.json)
+                .filter(content -> !content.isEmpty())
+                .collect(Collectors.joining(", ", objects ? "{" : "[", objects ? "}" : "]"));
+    }
+
+    /** JSON for a jsonb without a key, or without the strings that equal it. */
+    public String without(String key) {
+        if (isObject()) {
+            return members().stream()
+                    .filter(member -> !member.key.equals(key))
+                    .map(member -> quote(member.key) + ": " + member.value.json)
+                    .collect(Collectors.joining(", ", "{", "}"));
+        }
+        return require("array").elements().stream()
+                .map(JsonValue::json)
+                .filter(element -> !element.equals(quote(key)))
+                .collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    /** Text that is equal for equal jsonb values, whose numbers may differ in scale. */
+    public String key() {
+        if (isObject() || isArray()) {
+            return parts().stream().map(JsonValue::key).collect(Collectors.joining(",", json.substring(0, 1), ")"));
+        }
+        return type().equals("number")
+                ? new BigDecimal(json).stripTrailingZeros().toString()
+                : json;
+    }
+
+    /** The values between the brackets, with an object's keys among them. */
+    private List<JsonValue> parts() {
+        List<JsonValue> parts = new ArrayList<>();
+        int depth = 0;
+        int start = 1;
+        for (int at = 1; at < json.length(); at++) {
+            char c = json.charAt(at);
+            if (c == '"') {
+                for (at++; json.charAt(at) != '"'; at++) {
+                    at += json.charAt(at) == '\\' ? 1 : 0;
+                }
+            } else if (c == '{' || c == '[') {
+                depth++;
+            } else if (c == '}' || c == ']' ? --depth < 0 : depth == 0 && (c == ',' || c == ':')) {
+                String part = json.substring(start, at);
+                if (!part.isBlank()) {
+                    parts.add(parse(part));
+                }
+                start = at + 1;
+            }
+        }
+        return parts;
+    }
+
+    private String unquoted() {
+        var out = new StringBuilder();
+        for (int at = 1; at < json.length() - 1; at++) {
+            char c = json.charAt(at);
+            if (c != '\\') {
+                out.append(c);
+            } else if (json.charAt(++at) == 'u') {
+                out.append((char) Integer.parseInt(json, at + 1, at + 5, 16));
+                at += 4;
+            } else {
+                out.append(ESCAPED.charAt(ESCAPES.indexOf(json.charAt(at))));
+            }
+        }
+        if (out.codePoints().anyMatch(c -> c == 0 || Character.getType(c) == Character.SURROGATE)) {
+            throw new PgException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
+        }
+        return out.toString();
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidewater.dialect.value;
+
+import com.google.common.base.CharMatcher;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.function.IntFunction;
+
+/** Rewrites the patterns of LIKE and SIMILAR TO. */
+public final class LikePatterns {
+    private LikePatterns() {}
+
+    /** The pattern with a backslash as its escape. */
+    public static String withBackslash(String pattern, String escape) {
+        return rewrite(pattern, escape, c -> c == '\\' ? "\\\\" : Character.toString(c));
+    }
+
+    /** What every text that matches starts with. */
+    public static String prefix(String pattern) {
+        int end = CharMatcher.anyOf("%_\\").indexIn(pattern);
+        return end < 0 ? pattern : pattern.substring(0, end);
+    }
+
+    /** The regular expression that means what a pattern of SIMILAR TO does. */
+    public static String similarToRegex(String pattern, String escape) {
+        int[] brackets = {0};
+        String body = rewrite(pattern, escape, c -> {
+            brackets[0] = Math.max(brackets[0] + (c == '[' ? 1 : c == ']' ? -1 : 0), 0);
+            return brackets[0] > 0 && c != '\\'
+                    ? Character.toString(c)
+                    : switch (c) {
+                        case '%' -> ".*";
+                        case '_' -> ".";
+                        case '(' -> "(?:";
+                        case '\\', '.', '^', '$' -> "\\" + Character.toString(c);
+                        default -> Character.toString(c);
+                    };
+        });
+        return "^(?:" + body + ")$";
+    }
+
+    private static String rewrite(String pattern, String escape, IntFunction<String> unescaped) {
+        if (Texts.length(escape) > 1) {
+            throw new PgException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+        }
+        var out = new StringBuilder();
+        boolean escaped = false;
+        for (int c : pattern.codePoints().toArray()) {
+            boolean escapes = !escaped && !escape.isEmpty() && c == escape.codePointAt(0);
+            out.append(escapes ? "\\" : escaped ? Character.toString(c) : unescaped.apply(c));
+            escaped = escapes;
+        }
+        return out.toString();
+    }
+}

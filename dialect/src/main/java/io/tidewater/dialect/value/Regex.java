@@ -1,0 +1,196 @@
+package io.tidewater.dialect.value;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A PostgreSQL regular expression with its flags. */
+public final class Regex {
+    /** Java backtracks, and the engine cannot cancel a call into Java, so each call may read only so much. */
+    private static final long MIN_STEPS = 5_000_000;
+
+    private static final long STEPS_PER_CHAR = 100;
+    private static final LoadingCache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
+            .maximumSize(200)
+            .executor(Runnable::run)
+            .build(key -> new Regex(key.getFirst(), key.getLast()));
+
+    private final RegexSyntax syntax;
+    private final Pattern pattern;
+    private final boolean global;
+
+    private Regex(String source, String flags) {
+        if (!flags.matches("[gicnm]*") || (flags.contains("c") && flags.contains("i"))) {
+            throw PgException.unsupported("the regular expression options \"" + flags + "\"");
+        }
+        boolean embedded = source.startsWith("(?i)");
+        int cases = embedded || flags.contains("i") ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0;
+        syntax = new RegexSyntax(source.substring(embedded ? 4 : 0), flags.contains("n") || flags.contains("m"));
+        global = flags.contains("g");
+        try {
+            pattern = Pattern.compile(syntax.java(), Pattern.DOTALL | cases);
+        } catch (PatternSyntaxException e) {
+            throw RegexSyntax.invalid(e.getDescription());
+        }
+    }
+
+    public static Regex of(String source, String flags) {
+        return COMPILED.get(List.of(source, flags));
+    }
+
+    public boolean isFoundIn(String text) {
+        return guarded(() -> pattern.matcher(new Metered(text)).find());
+    }
+
+    /** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
+    public List<List<@Nullable String>> captures(String text) {
+        return matches(text, global).stream()
+                .map(match -> {
+                    List<@Nullable String> groups = new ArrayList<>();
+                    IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
+                            .forEach(i -> groups.add(match.group(i)));
+                    return groups;
+                })
+                .toList();
+    }
+
+    public @Nullable String firstMatch(String text) {
+        return matches(text, false).stream().findFirst().map(MatchResult::group).orElse(null);
+    }
+
+    public int count(String text) {
+        return matches(text, true).size();
+    }
+
+    public String replace(String text, String replacement) {
+        var out = new StringBuilder();
+        int copied = 0;
+        for (MatchResult match : matches(text, global)) {
+            out.append(text, copied, match.start());
+            expand(replacement, match, out);
+            Texts.checkLength(out.length());
+            copied = match.end();
+        }
+        return out.append(text, copied, text.length()).toString();
+    }
+
+    /** Empty matches at either end, or right after another match, do not split. */
+    public List<String> split(String text) {
+        List<String> parts = new ArrayList<>();
+        int from = 0;
+        for (MatchResult match : matches(text, true)) {
+            if (match.start() < text.length() && match.end() > from) {
+                parts.add(text.substring(from, match.start()));
+                from = match.end();
+            }
+        }
+        parts.add(text.substring(from));
+        return parts;
+    }
+
+    private static void expand(String replacement, MatchResult match, StringBuilder out) {
+        for (int at = 0; at < replacement.length(); at++) {
+            char c = replacement.charAt(at);
+            int reference = c == '\\' && at + 1 < replacement.length()
+                    ? "&123456789\\".indexOf(replacement.charAt(at + 1))
+                    : -1;
+            if (reference < 0 || reference > 9) {
+                out.append(c);
+            } else if (reference <= match.groupCount() && match.group(reference) != null) {
+                out.append(match.group(reference));
+            }
+            at += reference < 0 ? 0 : 1;
+        }
+    }
+
+    private List<MatchResult> matches(String text, boolean all) {
+        if (syntax.hasUnclearExtent()) {
+            throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy");
+        }
+        return guarded(() -> {
+            List<MatchResult> matches = new ArrayList<>();
+            Matcher matcher = pattern.matcher(new Metered(text))
+                    .useTransparentBounds(true)
+                    .useAnchoringBounds(false);
+            int from = 0;
+            while (from <= text.length() && (all || matches.isEmpty()) && matcher.find(from)) {
+                MatchResult match = longest(matcher, text.length());
+                matches.add(match);
+                int end = match.end();
+                from = end > match.start()
+                        ? end
+                        : end + (end < text.length() ? Character.charCount(text.codePointAt(end)) : 1);
+            }
+            return matches;
+        });
+    }
+
+    private MatchResult longest(Matcher matcher, int length) {
+        MatchResult first = matcher.toMatchResult();
+        MatchResult longest = first;
+        for (int end = first.end() + 1; syntax.canFallShort() && end <= length; end++) {
+            if (matcher.region(first.start(), end).matches()) {
+                longest = matcher.toMatchResult();
+            } else if (!matcher.hitEnd()) {
+                break;
+            }
+        }
+        return longest;
+    }
+
+    private static <T> T guarded(Supplier<T> search) {
+        try {
+            return search.get();
+        } catch (StackOverflowError _) {
+            throw tooComplex();
+        }
+    }
+
+    private static PgException tooComplex() {
+        return new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the regular expression is too complex for this text");
+    }
+
+    /** Text that can be read only so often. */
+    private static final class Metered implements CharSequence {
+        private final String text;
+        private long steps;
+
+        Metered(String text) {
+            this.text = text;
+            this.steps = MIN_STEPS + STEPS_PER_CHAR * text.length();
+        }
+
+        @Override
+        public char charAt(int index) {
+            if (--steps < 0) {
+                throw tooComplex();
+            }
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.substring(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+}

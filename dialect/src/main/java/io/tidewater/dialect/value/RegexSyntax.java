@@ -1,0 +1,176 @@
+package io.tidewater.dialect.value;
+
+import com.google.common.base.Ascii;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites a PostgreSQL regular expression in Java's syntax, and notes what decides the extent of its matches. */
+final class RegexSyntax {
+    private static final String WORD = "[\\p{IsAlphabetic}\\p{Nd}_]";
+    private static final String WORD_START = "(?<!" + WORD + ")(?=" + WORD + ")";
+    private static final String WORD_END = "(?<=" + WORD + ")(?!" + WORD + ")";
+    private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+?]|\\{\\d+(?:,\\d*)?})(\\??)");
+    private static final Pattern GROUP = Pattern.compile("\\((?:\\?(?:[:=!]|<[=!]))?");
+    private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
+
+    private final String source;
+    private final boolean newlines;
+    private final StringBuilder java = new StringBuilder();
+    private int at;
+    private int greedy;
+    private int lazy;
+    private boolean alternatives;
+
+    /** @param newlines whether anchors match at line breaks, and wildcards do not cross them */
+    RegexSyntax(String source, boolean newlines) {
+        this.source = source;
+        this.newlines = newlines;
+        while (at < source.length()) {
+            next();
+        }
+    }
+
+    String java() {
+        return java.toString();
+    }
+
+    /** Whether the first match that Java finds can be shorter than the longest, which PostgreSQL takes. */
+    boolean canFallShort() {
+        return alternatives || greedy > 1;
+    }
+
+    /** In PostgreSQL the first quantifier decides for the whole expression whether it is lazy. */
+    boolean hasUnclearExtent() {
+        return lazy > 0 && canBeGreedy();
+    }
+
+    private boolean canBeGreedy() {
+        return greedy > 0 || alternatives;
+    }
+
+    private void next() {
+        if (accept(QUANTIFIER) instanceof MatchResult quantifier) {
+            if (accept(QUANTIFIER) != null) {
+                throw invalid("quantifier operand invalid");
+            }
+            boolean fixed = quantifier.group().matches("\\{\\d+}");
+            greedy += !fixed && quantifier.group(1).isEmpty() ? 1 : 0;
+            lazy += quantifier.group(1).length();
+            java.append(quantifier.group());
+        } else if (accept(GROUP) instanceof MatchResult group) {
+            if (source.startsWith("?", at)) {
+                throw PgException.unsupported("an option inside a regular expression");
+            }
+            java.append(group.group());
+        } else {
+            int c = read();
+            alternatives |= c == '|';
+            java.append(
+                    switch (c) {
+                        case '\\' -> escape(false);
+                        case '[' -> bracket();
+                        case '$' -> newlines ? "(?=\\n|\\z)" : "\\z";
+                        case '^' -> newlines ? "(?<![^\\n])" : "^";
+                        case '.' -> newlines ? "[^\\n]" : ".";
+                        case '|', ')' -> Character.toString(c);
+                        default -> literal(c);
+                    });
+        }
+    }
+
+    private String bracket() {
+        var set = new StringBuilder("[");
+        boolean negated = source.startsWith("^", at);
+        at += negated ? 1 : 0;
+        set.append(negated ? (newlines ? "^\\n" : "^") : "");
+        for (int first = at; at == first || !source.startsWith("]", at); ) {
+            if (accept(NAMED_CLASS) instanceof MatchResult named) {
+                set.append(namedClass(named.group(1)));
+            } else if (source.startsWith("[.", at) || source.startsWith("[=", at) || source.startsWith("[:", at)) {
+                throw PgException.unsupported("this bracket expression in a regular expression");
+            } else {
+                boolean between = at > first;
+                int c = read();
+                set.append(
+                        c == '\\'
+                                ? escape(true)
+                                : c == '-' && between && !source.startsWith("]", at) ? "-" : literal(c));
+            }
+        }
+        at++;
+        return set + "]";
+    }
+
+    private static String namedClass(String name) {
+        return switch (name) {
+            case "alpha" -> "\\p{IsAlphabetic}";
+            case "alnum" -> "\\p{IsAlphabetic}\\p{Nd}";
+            case "word" -> WORD;
+            case "digit" -> "0-9";
+            case "upper" -> "\\p{IsUppercase}";
+            case "lower" -> "\\p{IsLowercase}";
+            case "space" -> "\\p{javaWhitespace}";
+            case "blank" -> " \\t";
+            case "punct" -> "\\p{Punct}\\p{P}\\p{S}";
+            case "xdigit" -> "\\p{XDigit}";
+            case "ascii" -> "\\p{ASCII}";
+            default -> throw PgException.unsupported("the character class " + name);
+        };
+    }
+
+    private String escape(boolean inBracket) {
+        int c = read();
+        if (!Character.isLetterOrDigit(c) || c > Ascii.MAX) {
+            return literal(c);
+        }
+        if (inBracket && "dDsSwWafnrt".indexOf(c) < 0) {
+            throw PgException.unsupported("\\" + Character.toString(c) + " in a bracket expression");
+        }
+        return switch (c) {
+            case 'd', 'D', 'a', 'f', 'n', 'r', 't', 'A' -> "\\" + Character.toString(c);
+            case 's' -> "\\p{javaWhitespace}";
+            case 'S' -> "\\P{javaWhitespace}";
+            case 'w' -> WORD;
+            case 'W' -> "[^" + WORD + "]";
+            case 'm' -> WORD_START;
+            case 'M' -> WORD_END;
+            case 'y' -> "(?:" + WORD_START + "|" + WORD_END + ")";
+            case 'Y' -> "(?!" + WORD_START + "|" + WORD_END + ")";
+            case 'Z' -> "\\z";
+            case 'b' -> literal('\b');
+            case 'B' -> literal('\\');
+            case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> "(?:\\" + Character.toString(c) + ")";
+            default -> throw PgException.unsupported("\\" + Character.toString(c) + " in a regular expression");
+        };
+    }
+
+    private static String literal(int c) {
+        return "\\x{" + Integer.toHexString(c) + "}";
+    }
+
+    private int read() {
+        if (at >= source.length()) {
+            throw invalid("it ends too early");
+        }
+        int c = source.codePointAt(at);
+        at += Character.charCount(c);
+        return c;
+    }
+
+    private @Nullable MatchResult accept(Pattern token) {
+        Matcher matcher = token.matcher(source).region(at, source.length());
+        if (!matcher.lookingAt()) {
+            return null;
+        }
+        at = matcher.end();
+        return matcher;
+    }
+
+    static PgException invalid(String reason) {
+        return new PgException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
+    }
+}

@@ -1,0 +1,193 @@
+package io.tidewater.dialect.value;
+
+import com.google.common.base.Splitter;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Quoting;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** String functions. Positions count code points from 1, and case follows Unicode's simple mappings. */
+public final class Texts {
+    /** The engine's memory limit does not cover what Java builds. */
+    private static final int MAX_LENGTH = 64 << 20;
+
+    /** Words that may name a column but that PostgreSQL quotes all the same. */
+    private static final Set<String> QUOTED_WORDS = Set.copyOf(Splitter.on(' ')
+            .splitToList("between bigint bit boolean char character coalesce dec decimal exists extract float greatest"
+                    + " grouping inout int integer interval least national nchar none normalize nullif numeric out overlay position precision real row"
+                    + " setof smallint substring time timestamp treat trim values varchar"));
+
+    private static final Pattern SPECIFIER = Pattern.compile("%(?:(\\d{1,9})\\$)?(-?)(\\d{0,8})(.?)", Pattern.DOTALL);
+
+    private Texts() {}
+
+    public static int length(String text) {
+        return text.codePointCount(0, text.length());
+    }
+
+    /** The characters from position {@code from} to before {@code to}, as far as the text has them. */
+    public static String slice(String text, long from, long to) {
+        int length = length(text);
+        int start = Math.clamp(from - 1, 0, length);
+        int begin = text.offsetByCodePoints(0, start);
+        return text.substring(begin, text.offsetByCodePoints(begin, Math.clamp(to - 1, start, length) - start));
+    }
+
+    public static String substring(String text, long from, long count) {
+        if (count < 0) {
+            throw negativeLength();
+        }
+        return slice(text, from, from + count);
+    }
+
+    public static String mapped(String text, IntUnaryOperator change) {
+        var out = new StringBuilder(text.length());
+        for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+            out.appendCodePoint(change.applyAsInt(text.codePointAt(at)));
+        }
+        return out.toString();
+    }
+
+    public static String initcap(String text) {
+        var out = new StringBuilder(text.length());
+        text.codePoints().forEach(c -> {
+            boolean inWord = !out.isEmpty() && Character.isLetterOrDigit(out.codePointBefore(out.length()));
+            out.appendCodePoint(inWord ? Character.toLowerCase(c) : Character.toUpperCase(c));
+        });
+        return out.toString();
+    }
+
+    public static String repeat(String text, long count) {
+        checkLength(text.length() * count);
+        return text.repeat((int) Math.max(count, 0));
+    }
+
+    public static String pad(String text, long length, String fill, boolean onLeft) {
+        long missing = length - length(text);
+        if (missing <= 0 || fill.isEmpty()) {
+            return slice(text, 1, length + 1);
+        }
+        String padding = slice(repeat(fill, Math.ceilDiv(missing, length(fill))), 1, missing + 1);
+        return onLeft ? padding + text : text + padding;
+    }
+
+    public static String replace(String text, String from, String to) {
+        return from.isEmpty() ? text : join(Splitter.on(from).splitToList(text), to);
+    }
+
+    public static String join(List<String> parts, String separator) {
+        checkLength((long) separator.length() * parts.size());
+        return String.join(separator, parts);
+    }
+
+    public static String translate(String text, String from, String to) {
+        int[] sources = from.codePoints().toArray();
+        int[] targets = to.codePoints().toArray();
+        var out = new StringBuilder(text.length());
+        text.codePoints().forEach(c -> {
+            int index = com.google.common.primitives.Ints.indexOf(sources, c);
+            if (index < targets.length) {
+                out.appendCodePoint(index < 0 ? c : targets[index]);
+            }
+        });
+        return out.toString();
+    }
+
+    public static List<String> split(String text, String separator) {
+        return text.isEmpty()
+                ? List.of()
+                : separator.isEmpty() ? List.of(text) : Splitter.on(separator).splitToList(text);
+    }
+
+    public static String splitPart(String text, String separator, long position) {
+        if (position == 0) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
+        }
+        List<String> parts = split(text, separator);
+        long index = position > 0 ? position - 1 : parts.size() + position;
+        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    }
+
+    public static String character(long code) {
+        if (code <= 0 || code > Character.MAX_CODE_POINT || Character.getType((int) code) == Character.SURROGATE) {
+            throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character not valid: " + code);
+        }
+        return Character.toString((int) code);
+    }
+
+    public static String quoteLiteral(String text) {
+        return (text.contains("\\") ? "E" : "") + Quoting.literal(text.replace("\\", "\\\\"));
+    }
+
+    public static String format(String pattern, List<@Nullable String> arguments) {
+        var out = new StringBuilder();
+        Matcher specifier = SPECIFIER.matcher(pattern);
+        int next = 0;
+        while (specifier.find()) {
+            specifier.appendReplacement(out, "");
+            if (specifier.group().equals("%%")) {
+                out.append('%');
+                continue;
+            }
+            next = specifier.group(1) == null ? next + 1 : Integer.parseInt(specifier.group(1));
+            if (next < 1 || next > arguments.size()) {
+                throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "too few arguments for format()");
+            }
+            String text = formatted(specifier.group(4), arguments.get(next - 1));
+            int width = Math.max(length(text), Integer.parseInt("0" + specifier.group(3)));
+            checkLength(out.append(pad(text, width, " ", specifier.group(2).isEmpty()))
+                    .length());
+        }
+        return specifier.appendTail(out).toString();
+    }
+
+    private static String formatted(String type, @Nullable String value) {
+        return switch (type) {
+            case "s" -> Objects.requireNonNullElse(value, "");
+            case "L" -> value == null ? "NULL" : quoteLiteral(value);
+            case "I" -> {
+                if (value == null) {
+                    throw new PgException(
+                            SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+                }
+                yield quoteIdentifier(value);
+            }
+            case "*" -> throw PgException.unsupported("a width from an argument in format()");
+            default ->
+                throw new PgException(
+                        SqlState.INVALID_PARAMETER_VALUE, "unrecognized format() type specifier \"" + type + "\"");
+        };
+    }
+
+    public static void checkLength(long length) {
+        if (length > MAX_LENGTH) {
+            throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
+        }
+    }
+
+    public static PgException negativeLength() {
+        return new PgException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+    }
+
+    public static String quoteIdentifier(String name) {
+        return QUOTED_WORDS.contains(name) ? Quoting.identifier(name) : Quoting.identifierIfNeeded(name);
+    }
+
+    /** In the largest unit of which there are at least ten. */
+    public static String prettySize(long bytes) {
+        List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+        for (int unit = 0; ; unit++) {
+            long size = com.google.common.math.LongMath.divide(bytes, 1L << (10 * unit), RoundingMode.HALF_UP);
+            if (Math.abs(size) < 10 * 1024 || unit == units.size() - 1) {
+                return size + " " + units.get(unit);
+            }
+        }
+    }
+}

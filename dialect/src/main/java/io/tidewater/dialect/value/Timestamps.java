@@ -1,0 +1,183 @@
+package io.tidewater.dialect.value;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.math.LongMath;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.DateTimes;
+import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgwire.codec.TimeZones;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/** Calendar arithmetic on microseconds since 1970. The greatest long and its negation are the infinities. */
+public final class Timestamps {
+    public static final long SECOND = DateTimes.MICROS_PER_SECOND;
+    public static final long MINUTE = 60 * SECOND;
+    public static final long HOUR = 60 * MINUTE;
+    public static final long DAY = DateTimes.MICROS_PER_DAY;
+
+    private static final long INFINITY = DateTimes.TIMESTAMP_INFINITY;
+    private static final long EARLIEST = LocalDate.of(-4713, 11, 24).toEpochDay() * DAY;
+    private static final LoadingCache<String, ZoneId> ZONES =
+            Caffeine.newBuilder().maximumSize(2000).executor(Runnable::run).build(ZoneId::of);
+
+    private Timestamps() {}
+
+    public static boolean isFinite(long micros) {
+        return micros > -INFINITY && micros < INFINITY;
+    }
+
+    static long checked(long micros) {
+        if (micros < EARLIEST && micros != -INFINITY) {
+            throw new ArithmeticException();
+        }
+        return micros;
+    }
+
+    static long ofDay(long day) {
+        if (Math.abs(day) == DateTimes.DATE_INFINITY) {
+            return Long.signum(day) * INFINITY;
+        }
+        long micros = LongMath.saturatedMultiply(day, DAY);
+        if (!isFinite(micros)) {
+            throw PgException.unsupported("computing with a date after the year 294246");
+        }
+        return micros;
+    }
+
+    static long day(long micros) {
+        return isFinite(micros) ? Math.floorDiv(micros, DAY) : Long.signum(micros) * DateTimes.DATE_INFINITY;
+    }
+
+    public static LocalDateTime local(long micros) {
+        return LocalDateTime.ofEpochSecond(
+                Math.floorDiv(micros, SECOND), (int) Math.floorMod(micros, SECOND) * 1000, ZoneOffset.UTC);
+    }
+
+    public static long micros(LocalDateTime local) {
+        return Math.addExact(Math.multiplyExact(local.toEpochSecond(ZoneOffset.UTC), SECOND), local.getNano() / 1000);
+    }
+
+    /** The zone with a Java id, which is how zones are passed to functions. */
+    public static ZoneId zone(String id) {
+        return ZONES.get(id);
+    }
+
+    /** The Java id of the zone that PostgreSQL knows by a name. */
+    public static String zoneId(String name) {
+        return TimeZones.find(name)
+                .orElseThrow(() ->
+                        new PgException(SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized"))
+                .getId();
+    }
+
+    public static long toLocal(long instant, String zone) {
+        return isFinite(instant) ? DateTimes.toLocal(instant, zone(zone)) : instant;
+    }
+
+    public static long toInstant(long local, String zone) {
+        return isFinite(local) ? DateTimes.toInstant(local, zone(zone)) : local;
+    }
+
+    public static long plus(long micros, Interval span) {
+        return plus(micros, span, "Z");
+    }
+
+    /** Months and days move the wall clock, each in turn, and the rest is elapsed time. */
+    public static long plus(long instant, Interval span, String zone) {
+        if (!isFinite(instant)) {
+            return instant;
+        }
+        long moved = instant;
+        if (span.months() != 0) {
+            moved = toInstant(micros(local(toLocal(moved, zone)).plusMonths(span.months())), zone);
+        }
+        if (span.days() != 0) {
+            moved = toInstant(Math.addExact(toLocal(moved, zone), Math.multiplyExact(span.days(), DAY)), zone);
+        }
+        return Math.addExact(moved, span.micros());
+    }
+
+    public static Interval between(long later, long earlier) {
+        requireFinite(later, earlier);
+        long micros = Math.subtractExact(later, earlier);
+        return new Interval(0, Math.toIntExact(micros / DAY), micros % DAY);
+    }
+
+    /** The difference field by field, borrowing the length of the earlier value's month. */
+    public static Interval age(long later, long earlier) {
+        requireFinite(later, earlier);
+        if (later < earlier) {
+            return Intervals.negate(age(/* later= */ earlier, /* earlier= */ later));
+        }
+        LocalDateTime to = local(later);
+        LocalDateTime from = local(earlier);
+        long micros = Math.floorMod(later, DAY) - Math.floorMod(earlier, DAY);
+        int days = to.getDayOfMonth() - from.getDayOfMonth() - (micros < 0 ? 1 : 0);
+        int months =
+                (to.getYear() - from.getYear()) * 12 + to.getMonthValue() - from.getMonthValue() - (days < 0 ? 1 : 0);
+        return new Interval(
+                months, days < 0 ? days + from.toLocalDate().lengthOfMonth() : days, Math.floorMod(micros, DAY));
+    }
+
+    public static long bin(Interval stride, long micros, long origin) {
+        if (!isFinite(micros)) {
+            return micros;
+        }
+        requireFinite(origin, origin);
+        if (stride.months() != 0) {
+            throw new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "timestamps cannot be binned into intervals containing months or years");
+        }
+        long width = Intervals.span(stride);
+        if (width <= 0) {
+            throw new PgException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
+        }
+        return micros - Math.floorMod(Math.subtractExact(micros, origin), width);
+    }
+
+    /** Rounds to so many decimals of a second, with ties away from {@code origin}. */
+    public static long round(long micros, long digits, long origin) {
+        long unit = LongMath.pow(10, 6 - Math.clamp(digits, 0, 6));
+        return isFinite(micros) ? LongMath.divide(micros - origin, unit, RoundingMode.HALF_UP) * unit + origin : micros;
+    }
+
+    public static long ofEpoch(double seconds) {
+        if (Double.isInfinite(seconds)) {
+            return seconds > 0 ? INFINITY : -INFINITY;
+        }
+        // PostgreSQL rounds the distance from 2000.
+        double since2000 = (seconds - (double) (DateTimes.EPOCH_2000_MICROS / SECOND)) * SECOND;
+        return Math.addExact(Intervals.nearest(since2000), DateTimes.EPOCH_2000_MICROS);
+    }
+
+    /** Years before Christ are negative, and there is no year 0. */
+    public static long ofDate(long year, long month, long day) {
+        if (year == 0) {
+            throw new DateTimeException("No year 0");
+        }
+        return micros(LocalDate.of((int) (year < 0 ? year + 1 : year), (int) month, (int) day)
+                .atStartOfDay());
+    }
+
+    public static long ofTime(long hour, long minute, double second) {
+        long micros = hour * HOUR + minute * MINUTE + Intervals.nearest(second * SECOND);
+        if (hour < 0 || minute < 0 || minute > 59 || second < 0 || second > 60 || micros > DAY) {
+            throw new PgException(SqlState.DATETIME_FIELD_OVERFLOW, "time field value out of range");
+        }
+        return micros;
+    }
+
+    public static void requireFinite(long first, long second) {
+        if (!isFinite(first) || !isFinite(second)) {
+            throw new PgException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates or timestamps");
+        }
+    }
+}

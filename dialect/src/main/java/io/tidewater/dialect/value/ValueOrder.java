@@ -1,0 +1,30 @@
+package io.tidewater.dialect.value;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The order in which the engine compares two values of one type, with null last. */
+public final class ValueOrder {
+    private ValueOrder() {}
+
+    public static int compare(@Nullable Object left, @Nullable Object right) {
+        if (left == null || right == null) {
+            return Boolean.compare(left == null, right == null);
+        }
+        return switch (left) {
+            case Boolean truth -> truth.compareTo((Boolean) right);
+            case Long whole -> whole.compareTo((Long) right);
+            case BigDecimal exact -> exact.compareTo((BigDecimal) right);
+            // Adding zero turns -0 into 0.
+            case Double number -> Double.compare(number + 0.0, (Double) right + 0.0);
+            case String text ->
+                Arrays.compare(
+                        text.codePoints().toArray(),
+                        ((String) right).codePoints().toArray());
+            case List<?> list -> Arrays.compare(list.toArray(), ((List<?>) right).toArray(), ValueOrder::compare);
+            default -> throw new IllegalArgumentException("Compared without its key: " + left);
+        };
+    }
+}

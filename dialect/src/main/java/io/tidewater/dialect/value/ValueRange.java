@@ -1,0 +1,61 @@
+package io.tidewater.dialect.value;
+
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/** Brings the result of a computation into the form, range and precision of its type. */
+public final class ValueRange {
+    private static final long MAX_OID = 0xffff_ffffL;
+
+    private ValueRange() {}
+
+    public static Object fit(Object value, SqlType type) {
+        return switch (type.kind()) {
+            case INT2 -> within(whole(value), Short.MIN_VALUE, Short.MAX_VALUE);
+            case INT4 -> within(whole(value), Integer.MIN_VALUE, Integer.MAX_VALUE);
+            case OID -> within(whole(value), 0, MAX_OID);
+            case INT8 -> whole(value);
+            case FLOAT4 -> (double) ((Number) value).floatValue();
+            case FLOAT8 -> ((Number) value).doubleValue();
+            case NUMERIC -> numeric(value instanceof Long whole ? BigDecimal.valueOf(whole) : (Number) value, type);
+            case DATE -> Timestamps.ofDay(Timestamps.day(Timestamps.checked((Long) value)));
+            case TIMESTAMP, TIMESTAMPTZ -> Timestamps.checked((Long) value);
+            default -> value;
+        };
+    }
+
+    public static PgException outOfRange(SqlType type, @Nullable Throwable cause) {
+        boolean temporal = type.kind().isDateTime() || type.is(Kind.INTERVAL);
+        return new PgException(
+                temporal ? SqlState.DATETIME_FIELD_OVERFLOW : SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                type.kind().sqlName() + " out of range",
+                cause);
+    }
+
+    private static long whole(Object value) {
+        return switch (value) {
+            case Boolean truth -> truth ? 1 : 0;
+            case BigDecimal exact -> exact.setScale(0, RoundingMode.HALF_UP).longValueExact();
+            case Double number -> com.google.common.math.DoubleMath.roundToLong(number, RoundingMode.HALF_EVEN);
+            default -> ((Number) value).longValue();
+        };
+    }
+
+    private static long within(long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new ArithmeticException();
+        }
+        return value;
+    }
+
+    private static Number numeric(Number value, SqlType type) {
+        return type.isFixed()
+                ? Numerics.fixed(Numerics.finite(value), type.precision(), type.scale())
+                : Numerics.checked(value);
+    }
+}

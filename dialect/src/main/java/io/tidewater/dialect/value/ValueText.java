@@ -1,0 +1,98 @@
+package io.tidewater.dialect.value;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgwire.codec.Floats;
+import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgwire.codec.PgArray;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and prints values of the types that are neither arrays nor records, as PostgreSQL does. */
+public final class ValueText {
+    private ValueText() {}
+
+    public static Object parse(String text, SqlType type, ZoneId zone) {
+        if (type.is(Kind.TEXT) || type.is(Kind.ENUM)) {
+            return text;
+        }
+        DataType wire = wireType(type);
+        var datum = new Datum();
+        Codecs.parse(text, wire, zone, datum);
+        return switch (type.kind()) {
+            case BOOL -> datum.asLong() != 0;
+            case FLOAT4, FLOAT8 -> Double.longBitsToDouble(datum.asLong());
+            case NUMERIC -> Numerics.parse(datum.asString());
+            case DATE -> Timestamps.ofDay(datum.asLong());
+            case TIME -> Interval.parse(datum.asString()).micros();
+            case INTERVAL -> Interval.parse(datum.asString());
+            default -> wire.isLong() ? datum.asLong() : Codecs.format(wire, datum, zone);
+        };
+    }
+
+    public static String print(Object value, SqlType type, ZoneId zone) {
+        return switch (value) {
+            case Boolean truth -> truth ? "t" : "f";
+            case Number number when type.is(Kind.NUMERIC) -> Numerics.print(number);
+            case Double number -> Floats.format(wireType(type).base(), number);
+            case Long micros when type.is(Kind.TIME) -> new Interval(0, 0, micros).toString();
+            case Long micros
+            when type.kind().isDateTime() -> {
+                var datum = new Datum();
+                datum.setLong(type.is(Kind.DATE) ? Timestamps.day(micros) : micros);
+                yield Codecs.format(wireType(type), datum, zone);
+            }
+            default -> value.toString();
+        };
+    }
+
+    /** The content of a bytea. */
+    public static byte[] bytes(String bytea) {
+        return HexFormat.of().parseHex(bytea, 2, bytea.length());
+    }
+
+    public static String bytea(byte[] bytes) {
+        return "\\x" + HexFormat.of().formatHex(bytes);
+    }
+
+    /** The elements of an array literal or, without braces, of a catalog vector. */
+    public static List<@Nullable String> elements(String text, boolean vector) {
+        if (vector && !text.startsWith("{")) {
+            return new ArrayList<@Nullable String>(
+                    Splitter.on(' ').omitEmptyStrings().splitToList(text));
+        }
+        PgArray array = PgArray.parse(text);
+        if (array.dimensions().size() > 1 || array.dimensions().stream().anyMatch(each -> each.lowerBound() != 1)) {
+            throw PgException.unsupported("computing with an array that has several dimensions or does not start at 1");
+        }
+        return array.elements();
+    }
+
+    public static String record(List<@Nullable String> fields) {
+        return fields.stream().map(ValueText::field).collect(Collectors.joining(",", "(", ")"));
+    }
+
+    private static String field(@Nullable String text) {
+        if (text == null) {
+            return "";
+        }
+        boolean plain =
+                !text.isEmpty() && CharMatcher.anyOf("\"\\(), \t\n\r\f\013").matchesNoneOf(text);
+        return plain ? text : '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"';
+    }
+
+    private static DataType wireType(SqlType type) {
+        return DataType.of(PgType.byOid(type.oid()).orElseThrow());
+    }
+}
