@@ -63,10 +63,10 @@ final class Aggregation {
     Expr rewrite(Expr value) {
         if (value.isKnownEarly()) {
             return value;
-        } else if (shared.get(value) instanceof Expr same) {
-            return same;
-        } else if (keys.get(value) instanceof Projection key) {
-            return key.slot();
+        } else if (shared.containsKey(value)) {
+            return shared.get(value);
+        } else if (keys.containsKey(value)) {
+            return keys.get(value).slot();
         }
         return switch (value) {
             case Aggregate aggregate when !aggregate.isWindowed() -> aggregate(aggregate);

@@ -10,6 +10,7 @@ import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.Overload.Role;
 import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
@@ -74,7 +75,7 @@ final class CallAnalyzer {
             return resolved.build(Aggregate.Clauses.NONE);
         }
         Expr filter = clauses.filter() == null
-                ? Expr.TRUE
+                ? Core.TRUE
                 : expressions.condition(expressions.analyze(clauses.filter()), "FILTER");
         for (Expr input : Iterables.concat(arguments, List.of(filter), Lists.transform(order, SortKey::value))) {
             ExpressionAnalyzer.refuseSets(input, "the arguments of " + name);

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import com.google.common.primitives.Longs;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
@@ -162,7 +163,7 @@ final class ExpressionAnalyzer {
     }
 
     private Expr numeral(String digits) {
-        Long whole = com.google.common.primitives.Longs.tryParse(digits);
+        Long whole = Longs.tryParse(digits);
         if (whole == null) {
             return Casts.explicit(functions, new Expr.Constant(digits, SqlType.UNKNOWN), SqlType.NUMERIC);
         }

@@ -147,7 +147,7 @@ final class FromAnalyzer {
         Input rows = aliased(
                 scalar
                         ? single(columns.getFirst())
-                        : Rows.of(Plan.ONE_ROW, List.of(), columns).asInput(functions),
+                        : Rows.of(Plan.Values.ONE_ROW, List.of(), columns).asInput(functions),
                 name,
                 source.alias());
         return new Input(
@@ -160,7 +160,7 @@ final class FromAnalyzer {
     private Input single(NamedValue column) {
         List<Expr> bounds = ArrayFunctions.integerSeries(column.value());
         if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
-            return Rows.of(Plan.ONE_ROW, List.of(), List.of(column)).asInput(functions);
+            return Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(column)).asInput(functions);
         }
         var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
         return Rows.of(

@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
  *     queries lean on that.
  */
 record Input(Plan plan, Namespace names, List<SortKey> order) {
-    static final Input ONE_ROW = new Input(Plan.ONE_ROW, Namespace.EMPTY, List.of());
+    static final Input ONE_ROW = new Input(Plan.Values.ONE_ROW, Namespace.EMPTY, List.of());
 
     /** Under a table's name, and new names for the first of its columns. */
     Input named(String table, List<String> columns) {

@@ -59,7 +59,7 @@ final class SelectAnalyzer {
                 ? List.of()
                 : Core.conjuncts(expressions.condition(expressions.perRow(select.where(), "WHERE"), "WHERE"));
         Expr having = select.having() == null
-                ? Expr.TRUE
+                ? Core.TRUE
                 : expressions.condition(expressions.analyze(select.having()), "HAVING");
         ExpressionAnalyzer.refuseWindows(having, "HAVING");
         sortBy(expressions);
@@ -162,11 +162,11 @@ final class SelectAnalyzer {
                 .flatMap(List::stream)
                 .filter(Core::returnsSet)
                 .forEach(key -> expanded.computeIfAbsent(key, Plan.Projection::of));
-        var elements = Plan.Select.of(Plan.ONE_ROW, List.of(), List.copyOf(expanded.values()));
+        var elements = Plan.Select.of(Plan.Values.ONE_ROW, List.of(), List.copyOf(expanded.values()));
         from = new Input(
                 new Plan.Join(Source.JoinType.INNER, from.plan(), elements, List.of()), from.names(), List.of());
         UnaryOperator<Expr> replace =
-                value -> expanded.get(value) instanceof Plan.Projection found ? found.slot() : value;
+                value -> expanded.containsKey(value) ? expanded.get(value).slot() : value;
         rewrite(replace);
         group(sets.stream().map(set -> set.stream().map(replace).toList()).toList(), having);
     }
@@ -179,7 +179,7 @@ final class SelectAnalyzer {
                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
         }
         compute();
-        group(List.of(columns.stream().map(NamedValue::value).toList()), Expr.TRUE);
+        group(List.of(columns.stream().map(NamedValue::value).toList()), Core.TRUE);
     }
 
     /** Ends a stage with all that is needed, so that later stages see each value once, in a slot. */

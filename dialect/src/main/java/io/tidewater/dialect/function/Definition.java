@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.function.Overload.Role;
 import io.tidewater.dialect.plan.Call;
@@ -140,7 +141,7 @@ final class Definition {
 
     private MatchResult parse(String type) {
         Matcher parts = SIGNATURE.matcher(signature.replace("T", type));
-        com.google.common.base.Preconditions.checkArgument(parts.matches(), "Bad signature: %s", signature);
+        Preconditions.checkArgument(parts.matches(), "Bad signature: %s", signature);
         return parts;
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,7 +119,7 @@ final class Resolution {
     }
 
     private static List<Overload> best(
-            List<Overload> candidates, List<SqlType> types, java.util.function.BiPredicate<Formal, SqlType> good) {
+            List<Overload> candidates, List<SqlType> types, BiPredicate<Formal, SqlType> good) {
         long most = candidates.stream()
                 .mapToLong(each -> count(each, types, good))
                 .max()
@@ -126,8 +127,7 @@ final class Resolution {
         return narrow(candidates, each -> count(each, types, good) == most);
     }
 
-    private static long count(
-            Overload overload, List<SqlType> types, java.util.function.BiPredicate<Formal, SqlType> test) {
+    private static long count(Overload overload, List<SqlType> types, BiPredicate<Formal, SqlType> test) {
         return IntStream.range(0, types.size())
                 .filter(i -> test.test(overload.parameter(i), types.get(i)))
                 .count();

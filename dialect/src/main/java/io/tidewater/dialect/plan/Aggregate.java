@@ -15,7 +15,7 @@ public record Aggregate(String function, SqlType type, List<Expr> arguments, Cla
             List<SortKey> order,
             Expr filter,
             @Nullable Window window) {
-        public static final Clauses NONE = new Clauses(false, List.of(), Expr.TRUE, null);
+        public static final Clauses NONE = new Clauses(false, List.of(), Core.TRUE, null);
 
         public Clauses ordered(List<SortKey> keys) {
             return new Clauses(distinct, keys, filter, window);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations behind SQL's own syntax, which apply to any type and which later stages look for. */
 public final class Core {
+    public static final Expr TRUE = new Expr.Constant(true, SqlType.BOOL);
+
     public static final Operation AND = junction("AND", false);
     public static final Operation OR = junction("OR", true);
     public static final Operation NOT = Operation.sql("not", "(NOT $0)").computedBy(a -> !(Boolean) a.value(0));
@@ -87,8 +89,8 @@ public final class Core {
     private Core() {}
 
     public static Expr and(List<Expr> terms) {
-        List<Expr> kept = terms.stream().filter(term -> !term.equals(Expr.TRUE)).toList();
-        return kept.isEmpty() ? Expr.TRUE : kept.size() == 1 ? kept.getFirst() : Call.of(AND, SqlType.BOOL, kept);
+        List<Expr> kept = terms.stream().filter(term -> !term.equals(TRUE)).toList();
+        return kept.isEmpty() ? TRUE : kept.size() == 1 ? kept.getFirst() : Call.of(AND, SqlType.BOOL, kept);
     }
 
     public static Expr or(List<Expr> terms) {
@@ -155,7 +157,7 @@ public final class Core {
                     .flatMap(term -> conjuncts(term).stream())
                     .toList();
         }
-        return condition.equals(Expr.TRUE) ? List.of() : List.of(condition);
+        return condition.equals(TRUE) ? List.of() : List.of(condition);
     }
 
     private static Operation junction(String word, boolean decisive) {

@@ -25,8 +25,6 @@ public sealed interface Expr
                 Slot,
                 Call,
                 Aggregate {
-    Expr TRUE = new Constant(true, SqlType.BOOL);
-
     SqlType type();
 
     /** This expression with each child replaced. It does not enter the plan of a subquery. */
@@ -176,7 +174,7 @@ public sealed interface Expr
         }
 
         public static Subquery of(Form form, Plan.Select query) {
-            return new Subquery(form, query, TRUE, Comparison.EQUAL);
+            return new Subquery(form, query, Core.TRUE, Comparison.EQUAL);
         }
 
         @Override

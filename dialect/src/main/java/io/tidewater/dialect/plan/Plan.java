@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 
 /** Rows, as an item of a FROM clause or as a whole query. */
 public sealed interface Plan {
-    Plan ONE_ROW = new Values(List.of(), List.of(List.of()));
 
     List<Slot> slots();
 
@@ -70,6 +69,8 @@ public sealed interface Plan {
     }
 
     record Values(List<Slot> slots, List<List<Expr>> rows) implements Plan {
+        public static final Plan ONE_ROW = new Values(List.of(), List.of(List.of()));
+
         @Override
         public List<Expr> expressions() {
             return rows.stream().flatMap(List::stream).toList();

@@ -8,9 +8,10 @@ import java.util.List;
 
 /** A condition on slots that a scan can test, once the operands are computed. It holds of every row that matters. */
 sealed interface Condition {
-    Condition ALWAYS = new All(List.of());
 
-    record All(List<Condition> terms) implements Condition {}
+    record All(List<Condition> terms) implements Condition {
+        static final Condition ALWAYS = new All(List.of());
+    }
 
     record Any(List<Condition> terms) implements Condition {}
 

@@ -26,8 +26,10 @@ final class ConditionReader {
             if (expression instanceof Slot slot) {
                 return Optional.of(new Origin(slot, Drift.NONE));
             }
-            if (expression instanceof Call call && call.operation().drift() instanceof Drift drift) {
-                return of(call.argument(0)).map(inner -> new Origin(inner.slot, inner.drift.plus(drift)));
+            Drift drift = expression instanceof Call call ? call.operation().drift() : null;
+            if (drift != null) {
+                return of(expression.children().getFirst())
+                        .map(inner -> new Origin(inner.slot, inner.drift.plus(drift)));
             }
             return Optional.empty();
         }
@@ -62,21 +64,21 @@ final class ConditionReader {
                     .toList();
             if (expression.isCallOf(Core.AND) != negated) {
                 return new Condition.All(terms.stream()
-                        .filter(term -> !term.equals(Condition.ALWAYS))
+                        .filter(term -> !term.equals(Condition.All.ALWAYS))
                         .toList());
             }
-            return terms.contains(Condition.ALWAYS) ? Condition.ALWAYS : new Condition.Any(terms);
+            return terms.contains(Condition.All.ALWAYS) ? Condition.All.ALWAYS : new Condition.Any(terms);
         }
         Optional<Condition> test = test(expression, negated);
         exact &= test.isPresent();
-        return test.orElse(Condition.ALWAYS);
+        return test.orElse(Condition.All.ALWAYS);
     }
 
     private Optional<Condition> test(Expr expression, boolean negated) {
         if (!(expression instanceof Call call)) {
             return own(expression)
                     .map(slot -> new Condition.Compared(
-                            slot, Drift.NONE, negated ? Comparison.NOT_EQUAL : Comparison.EQUAL, Expr.TRUE));
+                            slot, Drift.NONE, negated ? Comparison.NOT_EQUAL : Comparison.EQUAL, Core.TRUE));
         }
         Optional<Comparison> comparison = Comparison.of(call).map(found -> negated ? found.negated() : found);
         if (comparison.isPresent()) {

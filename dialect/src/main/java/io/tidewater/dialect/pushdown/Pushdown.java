@@ -93,7 +93,7 @@ public final class Pushdown {
             conjunct.parts().stream().distinct().forEach(part -> {
                 if (part instanceof Slot slot && own.contains(slot)) {
                     Condition condition = new ConditionReader(List.of(slot)).read(conjunct);
-                    if (!condition.equals(Condition.ALWAYS) && !condition.acceptsNulls()) {
+                    if (!condition.equals(Condition.All.ALWAYS) && !condition.acceptsNulls()) {
                         facts.add(new Fact(slot, condition));
                     }
                 }
@@ -214,7 +214,8 @@ public final class Pushdown {
     private void spread() {
         for (Fact fact : facts) {
             for (Slot target : flow.prunable(fact.slot, true)) {
-                if (!target.equals(fact.slot) && scanOf.get(target) instanceof Integer index) {
+                Integer index = scanOf.get(target);
+                if (index != null && !target.equals(fact.slot)) {
                     hints.get(index).add(fact.condition, target);
                 }
             }
@@ -222,7 +223,8 @@ public final class Pushdown {
         for (int source = 0; source < scans.size(); source++) {
             for (Slot slot : scans.get(source).slots()) {
                 for (Slot target : flow.prunable(slot, false)) {
-                    if (scanOf.get(target) instanceof Integer index && index != source) {
+                    Integer index = scanOf.get(target);
+                    if (index != null && index != source) {
                         hints.get(index).join(target, source, scans.get(source).column(slot));
                     }
                 }

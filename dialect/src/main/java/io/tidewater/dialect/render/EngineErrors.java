@@ -42,8 +42,9 @@ public final class EngineErrors {
                     "Binder Error|Not implemented Error",
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "this form of query is not supported"),
-            new Rule("Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE, "invalid argument"));
+            new Rule("Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE, ""));
 
+    /** An empty message keeps the engine's. */
     private record Rule(String pattern, SqlState state, String message) {}
 
     private EngineErrors() {}
@@ -76,7 +77,9 @@ public final class EngineErrors {
         return RULES.stream()
                 .filter(rule -> Pattern.compile(rule.pattern).matcher(cause).find())
                 .findFirst()
-                .map(rule -> new PgException(rule.state, rule.message).withDetail(cause))
+                .map(rule -> rule.message.isEmpty()
+                        ? new PgException(rule.state, cause)
+                        : new PgException(rule.state, rule.message).withDetail(cause))
                 .orElseGet(() -> new PgException(SqlState.INTERNAL_ERROR, cause));
     }
 }

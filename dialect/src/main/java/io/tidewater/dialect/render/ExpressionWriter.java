@@ -3,6 +3,7 @@ package io.tidewater.dialect.render;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
@@ -131,7 +132,7 @@ final class ExpressionWriter {
         var sql = new StringBuilder(aggregate.function()).append(clauses.distinct() ? "(DISTINCT " : "(");
         sql.append(list(aggregate.arguments(), ", "));
         sql.append(PlanWriter.clause(" ORDER BY ", order(clauses.order()))).append(')');
-        if (!clauses.filter().equals(Expr.TRUE)) {
+        if (!clauses.filter().equals(Core.TRUE)) {
             sql.append(" FILTER (WHERE ").append(write(clauses.filter())).append(')');
         }
         Aggregate.Window window = clauses.window();

@@ -116,7 +116,7 @@ public final class PlanWriter {
 
     private String rows(Plan from, List<Expr> where) {
         String condition = clause(" WHERE ", expressions.list(where, " AND "));
-        return from.equals(Plan.ONE_ROW) ? condition : " FROM " + item(from) + condition;
+        return from.equals(Plan.Values.ONE_ROW) ? condition : " FROM " + item(from) + condition;
     }
 
     private String projections(List<Projection> projections) {

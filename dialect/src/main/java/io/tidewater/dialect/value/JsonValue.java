@@ -123,7 +123,7 @@ public record JsonValue(String json) {
 
     /** jsonb's {@code @>}. At the top an array also contains each of its scalars. */
     public boolean contains(JsonValue other) {
-        return isArray() && !other.isArray() && !other.isObject()
+        return (isArray() && !other.isArray() && !other.isObject())
                 ? holds(new JsonValue("[" + other.json + "]"))
                 : holds(other);
     }
@@ -189,7 +189,7 @@ public record JsonValue(String json) {
                 }
             } else if (c == '{' || c == '[') {
                 depth++;
-            } else if (c == '}' || c == ']' ? --depth < 0 : depth == 0 && (c == ',' || c == ':')) {
+            } else if ((c == '}' || c == ']') ? --depth < 0 : (depth == 0 && (c == ',' || c == ':'))) {
                 String part = json.substring(start, at);
                 if (!part.isBlank()) {
                     parts.add(parse(part));

@@ -135,6 +135,7 @@ public final class Regex {
         });
     }
 
+    @SuppressWarnings("JdkObsolete") // Only hitEnd says that no longer region can match.
     private MatchResult longest(Matcher matcher, int length) {
         MatchResult first = matcher.toMatchResult();
         MatchResult longest = first;

@@ -53,7 +53,9 @@ final class RegexSyntax {
     }
 
     private void next() {
-        if (accept(QUANTIFIER) instanceof MatchResult quantifier) {
+        MatchResult quantifier = accept(QUANTIFIER);
+        MatchResult group = quantifier == null ? accept(GROUP) : null;
+        if (quantifier != null) {
             if (accept(QUANTIFIER) != null) {
                 throw invalid("quantifier operand invalid");
             }
@@ -61,7 +63,7 @@ final class RegexSyntax {
             greedy += !fixed && quantifier.group(1).isEmpty() ? 1 : 0;
             lazy += quantifier.group(1).length();
             java.append(quantifier.group());
-        } else if (accept(GROUP) instanceof MatchResult group) {
+        } else if (group != null) {
             if (source.startsWith("?", at)) {
                 throw PgException.unsupported("an option inside a regular expression");
             }
@@ -88,7 +90,8 @@ final class RegexSyntax {
         at += negated ? 1 : 0;
         set.append(negated ? (newlines ? "^\\n" : "^") : "");
         for (int first = at; at == first || !source.startsWith("]", at); ) {
-            if (accept(NAMED_CLASS) instanceof MatchResult named) {
+            MatchResult named = accept(NAMED_CLASS);
+            if (named != null) {
                 set.append(namedClass(named.group(1)));
             } else if (source.startsWith("[.", at) || source.startsWith("[=", at) || source.startsWith("[:", at)) {
                 throw PgException.unsupported("this bracket expression in a regular expression");

@@ -1,6 +1,8 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.base.Splitter;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Quoting;
@@ -92,7 +94,7 @@ public final class Texts {
         int[] targets = to.codePoints().toArray();
         var out = new StringBuilder(text.length());
         text.codePoints().forEach(c -> {
-            int index = com.google.common.primitives.Ints.indexOf(sources, c);
+            int index = Ints.indexOf(sources, c);
             if (index < targets.length) {
                 out.appendCodePoint(index < 0 ? c : targets[index]);
             }
@@ -184,7 +186,7 @@ public final class Texts {
     public static String prettySize(long bytes) {
         List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
         for (int unit = 0; ; unit++) {
-            long size = com.google.common.math.LongMath.divide(bytes, 1L << (10 * unit), RoundingMode.HALF_UP);
+            long size = LongMath.divide(bytes, 1L << (10 * unit), RoundingMode.HALF_UP);
             if (Math.abs(size) < 10 * 1024 || unit == units.size() - 1) {
                 return size + " " + units.get(unit);
             }

@@ -7,6 +7,7 @@ import static io.tidewater.dialect.value.Timestamps.SECOND;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.Interval;
 import java.time.LocalDate;
@@ -191,11 +192,11 @@ public record TimeFormat(List<Part> parts) {
     }
 
     private static String pad(long value, int width) {
-        return com.google.common.base.Strings.padStart(Long.toString(value), width, '0');
+        return Strings.padStart(Long.toString(value), width, '0');
     }
 
     private static String word(Part part, String upperCase, int width) {
-        return com.google.common.base.Strings.padEnd(cased(part, upperCase), part.padded ? width : 0, ' ');
+        return Strings.padEnd(cased(part, upperCase), part.padded ? width : 0, ' ');
     }
 
     /** Writes a word in the case that its code was written in. */

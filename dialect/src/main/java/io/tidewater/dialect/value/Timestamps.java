@@ -14,6 +14,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 
 /** Calendar arithmetic on microseconds since 1970. The greatest long and its negation are the infinities. */
 public final class Timestamps {
@@ -61,7 +62,9 @@ public final class Timestamps {
     }
 
     public static long micros(LocalDateTime local) {
-        return Math.addExact(Math.multiplyExact(local.toEpochSecond(ZoneOffset.UTC), SECOND), local.getNano() / 1000);
+        return Math.addExact(
+                Math.multiplyExact(local.toEpochSecond(ZoneOffset.UTC), SECOND),
+                local.get(ChronoField.MICRO_OF_SECOND));
     }
 
     /** The zone with a Java id, which is how zones are passed to functions. */

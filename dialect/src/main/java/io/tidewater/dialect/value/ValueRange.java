@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import com.google.common.math.DoubleMath;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
@@ -41,7 +42,7 @@ public final class ValueRange {
         return switch (value) {
             case Boolean truth -> truth ? 1 : 0;
             case BigDecimal exact -> exact.setScale(0, RoundingMode.HALF_UP).longValueExact();
-            case Double number -> com.google.common.math.DoubleMath.roundToLong(number, RoundingMode.HALF_EVEN);
+            case Double number -> DoubleMath.roundToLong(number, RoundingMode.HALF_EVEN);
             default -> ((Number) value).longValue();
         };
     }
