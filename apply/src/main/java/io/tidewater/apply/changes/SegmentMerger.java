@@ -3,6 +3,7 @@ package io.tidewater.apply.changes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.work.Inputs;
@@ -18,6 +19,7 @@ import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.SortedChanges;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
@@ -25,6 +27,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +37,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -144,9 +148,7 @@ public final class SegmentMerger {
                 file -> rewritten.add(store(table, Segment.Kind.REWRITES, file, outputs)));
         KeyMerge blocks = new KeyMerge(
                 encoding,
-                pass.inputs()
-                        .map(segment -> inputs.open(segment.file()).blocks(segment.resolve(columns)))
-                        .toList());
+                pass.inputs().map(segment -> read(inputs, segment, table)).toList());
 
         boolean continued = false;
         while (blocks.hasNext()) {
@@ -173,6 +175,23 @@ public final class SegmentMerger {
         rewrites.endFile();
         // The two kinds have no key in common. In this order nobody looks for one in the other.
         return Stream.concat(rewritten.stream(), inserted.stream()).toList();
+    }
+
+    private static Iterator<RowBlock> read(Inputs inputs, Segment segment, TableSchema table) {
+        Set<Integer> stored =
+                segment.file().columns().stream().map(ColumnStats::columnId).collect(Collectors.toSet());
+        return Iterators.transform(
+                inputs.open(segment.file()).blocks(segment.resolve(ChangeColumns.of(table))), block -> {
+                    List<ColumnVector> vectors = new ArrayList<>(block.columns());
+                    for (int i = 0; i < table.columns().size(); i++) {
+                        Column column = table.columns().get(i);
+                        if (column.initialDefault().isPresent() && !stored.contains(column.id())) {
+                            vectors.set(
+                                    i, ChangeColumns.nullWhereNoRow(vectors.get(i), (BytesVector) vectors.getLast()));
+                        }
+                    }
+                    return new RowBlock(vectors);
+                });
     }
 
     private static void split(RowBlock block, int[] plainInserts, RollingWriter inserts, RollingWriter rewrites) {

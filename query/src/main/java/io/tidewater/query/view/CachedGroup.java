@@ -13,20 +13,15 @@ import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.vector.LongVector;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cached columns, indexes, keys and masks of one row group. Each is made on first use and evicted on its own. */
 final class CachedGroup {
     /** Building an index costs about as much as this many scans of the column. */
     private static final int SCANS_BEFORE_INDEX = 4;
-
-    private static final List<String> OPERATIONS_WITH_ROW = List.of("insert", "update");
 
     /** A numeric that has been widened from a long to bytes is cached apart from its narrow form. */
     private static final class ColumnSlots {
@@ -131,25 +126,10 @@ final class CachedGroup {
         boolean showsDefault = layout.chunk(column.id()) == null
                 && column.initialDefault().isPresent()
                 && ChangeColumns.ALL.stream().noneMatch(change -> change.id() == column.id());
-        return showsDefault && layout.chunk(ChangeColumns.OPERATION.id()) != null ? nullWhereNoRow(vector) : vector;
-    }
-
-    /** In the feed, a delete or a truncation that is older than a column must not show its default. */
-    private ColumnVector nullWhereNoRow(ColumnVector defaults) {
-        var operations = (BytesVector) column(ChangeColumns.OPERATION).vector();
-        long[] nulls = Bits.allocate(layout.rows());
-        for (int row = 0; row < layout.rows(); row++) {
-            if (!OPERATIONS_WITH_ROW.contains(operations.text(row))) {
-                Bits.set(nulls, row);
-            }
-        }
-        if (Bits.count(nulls) == 0) {
-            return defaults;
-        }
-        return switch (defaults) {
-            case LongVector longs -> new LongVector(longs.values(), nulls);
-            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), bytes.codes(), nulls);
-        };
+        return showsDefault && layout.chunk(ChangeColumns.OPERATION.id()) != null
+                ? ChangeColumns.nullWhereNoRow(
+                        vector, (BytesVector) column(ChangeColumns.OPERATION).vector())
+                : vector;
     }
 
     private ColumnSlots slots(Column column) {

@@ -5,7 +5,10 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,6 +43,24 @@ public final class ChangeColumns {
             case 'u' -> Operation.UPDATE;
             case 'd' -> Operation.DELETE;
             default -> throw new IllegalArgumentException("Not an operation: " + operations.text(row));
+        };
+    }
+
+    /** A delete or a truncation that is older than a column must not show its default. */
+    public static ColumnVector nullWhereNoRow(ColumnVector defaults, BytesVector operations) {
+        long[] nulls = Bits.allocate(defaults.size());
+        for (int row = 0; row < defaults.size(); row++) {
+            byte initial = operations.data()[operations.start(row)];
+            if (initial != 'i' && initial != 'u') {
+                Bits.set(nulls, row);
+            }
+        }
+        if (Bits.count(nulls) == 0) {
+            return defaults;
+        }
+        return switch (defaults) {
+            case LongVector longs -> new LongVector(longs.values(), nulls);
+            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), bytes.codes(), nulls);
         };
     }
 }

@@ -1,0 +1,158 @@
+package io.tidewater.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Maps;
+import io.tidewater.apply.ApplyWorker;
+import io.tidewater.apply.Duty;
+import io.tidewater.base.NodeReport;
+import io.tidewater.capture.Capture;
+import io.tidewater.log.BelowFloorException;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.query.snapshot.Database;
+import io.tidewater.query.snapshot.FollowerOptions;
+import io.tidewater.query.snapshot.Mirror;
+import io.tidewater.query.snapshot.MirrorFollower;
+import io.tidewater.simulation.check.Analysts;
+import io.tidewater.simulation.model.Source;
+import io.tidewater.simulation.world.Host;
+import io.tidewater.simulation.world.Network;
+import io.tidewater.simulation.world.Scheduler;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.AppliedReader;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The product's own capture, apply and query code, in simulated processes. */
+final class Cluster {
+    /** One node, through its restarts. */
+    final class Node {
+        private final String name;
+        private final BiConsumer<Host, ObjectStore> program;
+        private Host host;
+
+        Node(String name, BiConsumer<Host, ObjectStore> program) {
+            this.name = name;
+            this.program = program;
+            host = start(name, program);
+        }
+
+        Host host() {
+            return host;
+        }
+
+        /** Starts a new process, whether or not the last has died. */
+        void restart() {
+            host = start(name, program);
+        }
+    }
+
+    private final Plan plan;
+    private final Scheduler scheduler;
+    private final Network network;
+    private final RandomGenerator random;
+    private final Source source;
+    private final Analysts analysts;
+    private final Map<String, Mirror> mirrors = new TreeMap<>();
+    private final Map<String, Supplier<NodeReport>> reports = new TreeMap<>();
+    private final Node capture;
+    private final List<Node> nodes;
+
+    Cluster(Plan plan, Scheduler scheduler, Network network, RandomGenerator random, Source source, Analysts analysts) {
+        this.plan = plan;
+        this.scheduler = scheduler;
+        this.network = network;
+        this.random = random;
+        this.source = source;
+        this.analysts = analysts;
+        capture = new Node("capture", this::runCapture);
+        nodes = List.of(
+                capture,
+                new Node("apply1", this::runApply),
+                new Node("apply2", this::runApply),
+                new Node("query1", this::runQuery),
+                new Node("query2", this::runQuery));
+    }
+
+    List<Node> nodes() {
+        return nodes;
+    }
+
+    Node capture() {
+        return capture;
+    }
+
+    Map<String, NodeReport> reports() {
+        return Maps.transformValues(reports, Supplier::get);
+    }
+
+    Collection<Mirror> mirrors() {
+        return mirrors.values();
+    }
+
+    Host start(String name, BiConsumer<Host, ObjectStore> program) {
+        Host host = new Host(name, scheduler, random, plan.threaded());
+        program.accept(host, network.connect(host));
+        return host;
+    }
+
+    private void runCapture(Host host, ObjectStore store) {
+        AppliedReader applied = new AppliedReader(host, store, Plan.MIRROR);
+        Capture worker = new Capture(
+                host,
+                store,
+                Plan.MIRROR,
+                source.elect(host),
+                plan.capture(),
+                () -> applied.poll().totalRows());
+        host.loop(() -> {
+            worker.step();
+            worker.report().problems().forEach(problem -> checkState(!problem.startsWith("Capture failed"), problem));
+            return Duration.ZERO;
+        });
+    }
+
+    private void runApply(Host host, ObjectStore store) {
+        ApplyWorker worker = new ApplyWorker(host, store, plan.apply(host.name()));
+        reports.put(host.name(), worker::report);
+        for (Duty duty : Duty.values()) {
+            host.loop(() -> {
+                try {
+                    return worker.step(duty);
+                } catch (StoreException | MissingFileException | BelowFloorException _) {
+                    // A node that stalled past the retention meets the last two. Any other exception is a bug.
+                    return Duration.ofMillis(300);
+                }
+            });
+        }
+    }
+
+    private void runQuery(Host host, ObjectStore store) {
+        MirrorFollower follower = new MirrorFollower(
+                host, store, Plan.MIRROR, FollowerOptions.inMemory(plan.queryCacheBytes(), plan.tablesRetention()));
+        reports.put(host.name(), follower::report);
+        mirrors.put(host.name(), follower);
+        host.loop(() -> {
+            follower.step();
+            return upTo(Duration.ofSeconds(2));
+        });
+        host.loop(() -> {
+            Duration thinking =
+                    random.nextInt(8) == 0 ? upTo(plan.tablesRetention().multipliedBy(2)) : Duration.ZERO;
+            analysts.read(
+                    follower, random.nextInt(3) == 0 ? Database.APPLIED : Database.LIVE, () -> host.delay(thinking));
+            return upTo(Duration.ofSeconds(2));
+        });
+    }
+
+    private Duration upTo(Duration most) {
+        return Duration.ofMillis(random.nextLong(most.toMillis()));
+    }
+}

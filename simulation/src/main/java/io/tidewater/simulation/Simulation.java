@@ -1,0 +1,219 @@
+package io.tidewater.simulation;
+
+import io.tidewater.apply.ApplyControl;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.query.snapshot.Database;
+import io.tidewater.query.snapshot.FollowerOptions;
+import io.tidewater.query.snapshot.MirrorFollower;
+import io.tidewater.simulation.check.Analysts;
+import io.tidewater.simulation.check.Ledger;
+import io.tidewater.simulation.check.Promise;
+import io.tidewater.simulation.model.Source;
+import io.tidewater.simulation.model.Traffic;
+import io.tidewater.simulation.world.Host;
+import io.tidewater.simulation.world.Network;
+import io.tidewater.simulation.world.Scheduler;
+import io.tidewater.table.state.MirrorState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seeded run: traffic under faults, with the promises checked at every write to the store and every read. Then the
+ * faults end, and the mirror must catch up and clean up by itself.
+ */
+public final class Simulation {
+    private static final Duration TRAFFIC = Duration.ofSeconds(25);
+    private static final Duration FRESH = Duration.ofSeconds(30);
+    private static final Duration TIDY = Duration.ofMinutes(2);
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    /** @param digest of every write to the store, with its time and bytes */
+    public record Outcome(long digest, long versions, long epochs, long answers) {}
+
+    private final RandomGenerator random;
+    private final Plan plan;
+    private final Scheduler scheduler = new Scheduler();
+    private final Source source = new Source();
+    private final Ledger ledger;
+    private final Network network;
+    private final Analysts analysts;
+    private final Host clock;
+    private final Cluster cluster;
+    private final List<Host> deposed = new ArrayList<>();
+    private boolean healthy;
+
+    private Simulation(long seed) {
+        random = new SplittableRandom(seed);
+        plan = Plan.draw(random);
+        ledger = new Ledger(source, scheduler::nanos, plan.tablesRetention(), plan.changesRetention(), scheduler::fail);
+        network = new Network(scheduler, ledger, random, Plan.LONGEST_STALL);
+        analysts = new Analysts(source, random);
+        clock = new Host("clock", scheduler, random, false);
+        cluster = new Cluster(plan, scheduler, network, random, source, analysts);
+    }
+
+    /** Throws {@link AssertionError}, with the seed, if a promise is broken or a node meets a bug. */
+    public static Outcome run(long seed) {
+        Simulation simulation = new Simulation(seed);
+        try {
+            simulation.scheduler.run(simulation.clock, simulation::play);
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("Seed %d: %s%n%s".formatted(seed, e, simulation.plan), e);
+        }
+        MirrorState state = simulation.ledger.state();
+        return new Outcome(simulation.ledger.digest(), state.version(), state.epoch(), simulation.analysts.answers());
+    }
+
+    private void play() {
+        Traffic traffic = new Traffic(source, random);
+        network.setShares(plan.faultShare(), plan.stallShare());
+        Host operator = cluster.start("operator", this::operate);
+        while (scheduler.nanos() < TRAFFIC.toNanos()) {
+            if (random.nextBoolean()) {
+                traffic.step();
+            }
+            if (random.nextLong(plan.meanGap().dividedBy(TICK)) == 0) {
+                strike(cluster.nodes()
+                        .get(random.nextInt(
+                                random.nextBoolean() ? 3 : cluster.nodes().size())));
+            }
+            if (random.nextInt(20) == 0) {
+                restartDead();
+            }
+            network.deliverLate(0.02);
+            tick();
+        }
+        traffic.commitAll();
+        heal();
+        requireWithin(
+                FRESH, Promise.FRESH, () -> allServe(Database.LIVE), () -> "live views stay behind " + positions());
+        readCold(Database.LIVE);
+        operator.kill();
+        new ApplyControl(clock, network.connect(clock), Plan.MIRROR).setPaused(false, FRESH);
+        requireWithin(
+                FRESH,
+                Promise.FRESH,
+                () -> allServe(Database.APPLIED),
+                () -> "target tables stay behind " + positions());
+        readCold(Database.APPLIED);
+        requireTidy();
+    }
+
+    /** Pauses and resumes apply now and then. */
+    private void operate(Host host, ObjectStore store) {
+        ApplyControl control = new ApplyControl(host, store, Plan.MIRROR);
+        host.loop(() -> {
+            host.sleep(Duration.ofMillis(random.nextLong(15_000)));
+            try {
+                if (!healthy) {
+                    control.setPaused(!ledger.state().paused() && random.nextBoolean(), Duration.ZERO);
+                }
+            } catch (StoreException _) {
+                // The request may still arrive.
+            }
+            return Duration.ZERO;
+        });
+    }
+
+    private void strike(Cluster.Node node) {
+        Host host = node.host();
+        switch (random.nextInt(6)) {
+            case 0 -> host.kill();
+            case 1 -> host.cutOff(network.stall());
+            case 2 -> host.setClockError(Duration.ofDays(random.nextInt(-30, 30)));
+            case 3 -> {
+                // A new leader is elected, and the old one goes on as if it led.
+                deposed.add(cluster.capture().host());
+                cluster.capture().restart();
+            }
+            default -> host.freeze(network.stall());
+        }
+    }
+
+    private void restartDead() {
+        cluster.nodes().stream().filter(node -> !node.host().isAlive()).forEach(Cluster.Node::restart);
+    }
+
+    /** Returns when every stall has ended, and every late request has arrived. */
+    private void heal() {
+        healthy = true;
+        network.setShares(0, 0);
+        restartDead();
+        while (scheduler.nanos() < network.troubledUntil()) {
+            tick();
+        }
+        network.deliverLate(1);
+        deposed.forEach(Host::kill);
+    }
+
+    private String positions() {
+        return "(source %d, served %d, applied %d; %s)"
+                .formatted(
+                        source.position(),
+                        ledger.lastBatch().serveThrough(),
+                        ledger.state().applied().position(),
+                        cluster.reports());
+    }
+
+    private boolean allServe(Database database) {
+        return cluster.mirrors().stream()
+                .allMatch(mirror -> analysts.position(mirror, database).equals(OptionalLong.of(source.position())));
+    }
+
+    /** A node that starts now, and has time and memory enough, must show everything. */
+    private void readCold(Database database) {
+        MirrorFollower node = new MirrorFollower(clock, ledger, Plan.MIRROR, FollowerOptions.inMemory(1 << 28, FRESH));
+        node.step();
+        Promise.DURABLE.require(
+                analysts.read(node, database, () -> {}).equals(OptionalLong.of(source.position())),
+                "a new node cannot read all of %s",
+                database);
+    }
+
+    /** Every object that is of no use now must go. */
+    private void requireTidy() {
+        // Only a new epoch of capture shows that an upload which arrived after its batch was cleaned up is an orphan.
+        cluster.capture().host().kill();
+        cluster.nodes().stream()
+                .filter(node -> node.host().name().startsWith("query"))
+                .forEach(node -> node.host().kill());
+        cluster.capture().restart();
+        Set<String> garbage = new TreeSet<>(ledger.keys());
+        garbage.removeIf(key -> key.startsWith("floors/") || key.startsWith("control/"));
+        garbage.removeAll(ledger.needed());
+        requireWithin(
+                TIDY,
+                Promise.TIDY,
+                () -> {
+                    garbage.removeIf(key -> ledger.get(key).isEmpty()
+                            || ledger.state().uses().containsKey(key)
+                            || key.equals(ledger.state().checkpoint().object()));
+                    return garbage.isEmpty();
+                },
+                () -> garbage + " stay");
+    }
+
+    private void requireWithin(Duration limit, Promise promise, BooleanSupplier condition, Supplier<String> problem) {
+        long deadline = scheduler.nanos() + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (scheduler.nanos() > deadline) {
+                promise.require(false, "%s for %s without faults", problem.get(), limit);
+            }
+            clock.sleep(Duration.ofMillis(500));
+        }
+    }
+
+    private void tick() {
+        clock.sleep(TICK);
+        ledger.checkReleasedLog();
+    }
+}

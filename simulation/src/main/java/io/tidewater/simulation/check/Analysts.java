@@ -1,0 +1,166 @@
+package io.tidewater.simulation.check;
+
+import com.google.common.collect.Lists;
+import io.tidewater.query.scan.Batch;
+import io.tidewater.query.scan.Cancellation;
+import io.tidewater.query.scan.ReadException;
+import io.tidewater.query.scan.Scan;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.snapshot.Database;
+import io.tidewater.query.snapshot.Mirror;
+import io.tidewater.query.snapshot.Read;
+import io.tidewater.query.snapshot.ReadOptions;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.simulation.model.Row;
+import io.tidewater.simulation.model.Source;
+import io.tidewater.simulation.model.Table;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.Values;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.pcollections.HashTreePMap;
+import org.pcollections.TreePVector;
+
+/** Reads through query nodes, and checks each answer against the model and against all reads that came before. */
+public final class Analysts {
+    private final Source source;
+    private final RandomGenerator random;
+    private final Map<Database, Long> newestSeen = new EnumMap<>(Database.class);
+    private long answers;
+
+    public Analysts(Source source, RandomGenerator random) {
+        this.source = source;
+        this.random = random;
+    }
+
+    /** How many reads were answered and checked. */
+    public long answers() {
+        return answers;
+    }
+
+    /**
+     * Reads every table in some way. Empty if the read fails clearly, which it may under faults.
+     *
+     * @param meanwhile runs between fixing the position and scanning
+     */
+    public OptionalLong read(Mirror mirror, Database database, Runnable meanwhile) {
+        long seenBefore = newestSeen.getOrDefault(database, 0L);
+        try {
+            Read read = mirror.begin(database, ReadOptions.DEFAULT);
+            meanwhile.run();
+            Snapshot snapshot = read.snapshot();
+            // Until the read is confirmed, its snapshot may come from a stale writer's entries.
+            List<Runnable> checks = new ArrayList<>();
+            try {
+                snapshot.tables().forEach(table -> checks.add(query(snapshot, table, database)));
+            } catch (RuntimeException e) {
+                checks.add(() -> {
+                    throw e;
+                });
+            }
+            if (!read.confirm()) {
+                return OptionalLong.empty();
+            }
+            long position = snapshot.position();
+            Promise.FRESH.require(
+                    position >= seenBefore, "%s moves back from %d to %d", database, seenBefore, position);
+            Promise.PREFIX.require(
+                    source.at(position).isPresent(), "%s shows position %d, which no commit has", database, position);
+            Promise.requireSameRows(
+                    snapshot.tables(),
+                    source.at(position).orElseThrow().values().stream()
+                            .map(Table::schema)
+                            .toList(),
+                    "the catalog at " + position);
+            checks.forEach(Runnable::run);
+            newestSeen.merge(database, position, Math::max);
+            answers++;
+            return OptionalLong.of(position);
+        } catch (ReadException e) {
+            if (e.reason() == ReadException.Reason.DAMAGED) {
+                throw e;
+            }
+            return OptionalLong.empty();
+        }
+    }
+
+    /** The position of a read that scans nothing. */
+    public OptionalLong position(Mirror mirror, Database database) {
+        try {
+            Read read = mirror.begin(database, ReadOptions.DEFAULT);
+            return read.confirm() ? OptionalLong.of(read.snapshot().position()) : OptionalLong.empty();
+        } catch (ReadException _) {
+            return OptionalLong.empty();
+        }
+    }
+
+    /** Scans now, and returns the check of what it found. */
+    private Runnable query(Snapshot snapshot, TableSchema table, Database database) {
+        Table model = source.at(snapshot.position())
+                .map(tables -> tables.get(table.id()))
+                .orElse(new Table(table, HashTreePMap.empty(), TreePVector.empty()));
+        boolean feed = random.nextInt(4) == 0;
+        List<Column> columns = feed ? ChangeColumns.of(table) : table.columns();
+        List<List<Optional<Value>>> all =
+                feed ? model.feedFrom(snapshot.summary(table.id()).feedAfter() + 1) : model.values();
+        Condition condition = Condition.draw(random, columns, all);
+        ScanRequest request = new ScanRequest(
+                table.id(), feed, Lists.transform(columns, Column::id), condition.filter(), null, List.of());
+        Scan.Cursor cursor = snapshot.scan(List.of(request), Cancellation.NONE)
+                .getFirst()
+                .open()
+                .cursor();
+        List<List<Optional<Value>>> rows = new ArrayList<>();
+        for (Batch batch; (batch = cursor.next()) != null; ) {
+            rows.addAll(
+                    Row.allOf(batch.columns(), IntStream.range(0, batch.size()).toArray()));
+        }
+        return () -> Promise.requireSameRows(
+                rows,
+                all.stream().filter(condition.test()).toList(),
+                "%s%s in %s at position %d where %s"
+                        .formatted(
+                                table.name(),
+                                feed ? "$changes" : "",
+                                database,
+                                snapshot.position(),
+                                condition.filter()));
+    }
+
+    /** A filter on any column, which must neither lose a row nor bring back a replaced one. */
+    private record Condition(Filter filter, Predicate<List<Optional<Value>>> test) {
+        static Condition draw(RandomGenerator random, List<Column> columns, List<List<Optional<Value>>> rows) {
+            if (rows.isEmpty() || random.nextBoolean()) {
+                return new Condition(Filter.TRUE, _ -> true);
+            }
+            int index = random.nextInt(columns.size());
+            Column column = columns.get(index);
+            Optional<Value> drawn = rows.get(random.nextInt(rows.size())).get(index);
+            if (drawn.isEmpty()) {
+                return new Condition(
+                        new Filter.IsNull(column.id()), row -> row.get(index).isEmpty());
+            }
+            Value value = drawn.get();
+            int sign = random.nextInt(-1, 2);
+            Filter filter = sign == 0
+                    ? Filter.equal(column.id(), value)
+                    : sign < 0 ? Filter.below(column.id(), value, false) : Filter.above(column.id(), value, false);
+            return new Condition(
+                    filter,
+                    row -> row.get(index)
+                            .filter(found -> Integer.signum(Values.compare(column.type(), found, value)) == sign)
+                            .isPresent());
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Time, threads and processes under the control of one seed. */
+package io.tidewater.simulation.world;
