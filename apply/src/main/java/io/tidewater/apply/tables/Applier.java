@@ -115,19 +115,20 @@ public final class Applier {
     private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch) {
         TableSchema table = stretch.table();
         TableEdit edit = new TableEdit(state, table.id(), vectors);
-        RowFinder finder = new RowFinder(keys, bench.limits(), table);
         long now = committer.clockMillis();
+        List<RowFinder.Sought> sought = new ArrayList<>();
         for (Step step : stretch.steps()) {
             switch (step) {
-                case Truncation _ -> edit.files().forEach(file -> edit.remove(file.id()));
+                case Truncation _ -> {
+                    edit.files().forEach(file -> edit.remove(file.id()));
+                    sought.clear();
+                }
                 case Segment segment -> {
                     DataFile file = segment.file();
                     Mask dead = keys.deadRows(table, segment);
                     if (segment.kind() == Segment.Kind.REWRITES) {
-                        finder.forKeysOf(
-                                file,
-                                RoaringBitmap.bitmapOfRange(0, file.rows()),
-                                part -> finder.find(part, edit.files(), edit.hidden()));
+                        sought.add(
+                                new RowFinder.Sought(file, RoaringBitmap.bitmapOfRange(0, file.rows()), edit.nextId()));
                     }
                     edit.add(
                             file,
@@ -136,6 +137,7 @@ public final class Applier {
                 }
             }
         }
+        new RowFinder(keys, bench.limits(), table).find(sought, edit.files(), edit.hidden());
         return edit.settle(bench);
     }
 
@@ -152,7 +154,7 @@ public final class Applier {
         }
         TableEdit edit = new TableEdit(state, table.id(), vectors);
         result.files().forEach(file -> edit.add(file, Mask.NONE, job.lineage()));
-        RowFinder finder = new RowFinder(keys, bench.limits(), table.schema());
+        List<RowFinder.Sought> sought = new ArrayList<>();
         long survivors = 0;
         for (TargetFile input : job.inputs()) {
             TargetFile current = table.files().get(input.id());
@@ -161,17 +163,18 @@ public final class Applier {
                 RoaringBitmap deleted = current == null
                         ? RoaringBitmap.bitmapOfRange(0, input.file().rows())
                         : vectors.mask(current.deletes()).bitmap();
-                finder.forKeysOf(
+                sought.add(new RowFinder.Sought(
                         input.file(),
                         RoaringBitmap.andNot(
                                 deleted, vectors.mask(input.deletes()).bitmap()),
-                        part -> finder.find(part, edit.addedFiles(), edit.hidden()));
+                        edit.nextId()));
             }
             if (current != null) {
                 edit.remove(input.id());
             }
             survivors += live;
         }
+        new RowFinder(keys, bench.limits(), table.schema()).find(sought, edit.addedFiles(), edit.hidden());
         long carried = edit.settle(bench).addedFiles().stream()
                 .mapToLong(TargetFile::liveRows)
                 .sum();

@@ -50,6 +50,11 @@ final class TableEdit {
         return files.values();
     }
 
+    /** Above the id of every file so far. */
+    long nextId() {
+        return nextId;
+    }
+
     Collection<TargetFile> addedFiles() {
         return files.tailMap(NEW_IDS, true).values();
     }

@@ -1,5 +1,6 @@
 package io.tidewater.simulation.check;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +24,7 @@ public enum Promise {
         }
     }
 
+    @FormatMethod
     public void require(boolean holds, String format, Object... arguments) {
         if (!holds) {
             throw new Violation(this, String.format(Locale.ROOT, format, arguments));
