@@ -49,8 +49,8 @@ public record Workload(
         return tables - 4;
     }
 
-    /** Enough for commits of 16 ms. */
+    /** Enough for commits of 60 ms at low rates, and of 20 ms at the peak. */
     int writers() {
-        return Math.clamp(rate / 64, 4, 1000);
+        return Math.clamp(rate / 16, 8, Math.max(512, rate / 50));
     }
 }
