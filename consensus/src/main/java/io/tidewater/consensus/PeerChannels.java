@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -26,6 +28,13 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 final class PeerChannels implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RECONNECT_EVERY = Duration.ofMillis(100);
+
+    /** Held, or the level would be collected with it. */
+    private static final Logger GRPC_LOG = Logger.getLogger(ManagedChannel.class.getPackageName());
+
+    static {
+        GRPC_LOG.setLevel(Level.WARNING); // gRPC chats on standard error, in the middle of a command's output.
+    }
 
     private final Map<PeerRpc, MethodDescriptor<byte[], byte[]>> methods = new EnumMap<>(PeerRpc.class);
     private final Map<NodeSpec, ManagedChannel> channels = new HashMap<>();

@@ -65,7 +65,11 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         var service = new PeerService(machine, adapter, this::status).definition(config.group());
         var gate = new AdmissionGate(PeerRpc.service(config.group()), admission);
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (builder, _) -> builder.addService(service).intercept(gate));
+                parameters,
+                (builder, _) -> builder.addService(service)
+                        .intercept(gate)
+                        .directExecutor()
+                        .callExecutor(new CallThreads(config.group())));
         new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail).addTo(parameters);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.self().name()))

@@ -8,10 +8,10 @@ import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
-import org.eclipse.jetty.util.BlockingArrayQueue;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Http {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int MAX_THREADS = 1024;
-    private static final int MAX_QUEUED = 8192;
+    /** Each connection has one request at a time, so this bounds the queue for threads too. */
+    private static final int MAX_CONNECTIONS = 8192;
+
     private static final Duration IDLE = Duration.ofMinutes(2);
 
     private Http() {}
@@ -43,6 +45,7 @@ final class Http {
         connector.setIdleTimeout(IDLE.toMillis());
         connector.setAcceptQueueSize(MAX_THREADS);
         server.addConnector(connector);
+        server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
         server.setHandler(handler);
         try {
             server.start();
@@ -78,7 +81,7 @@ final class Http {
 
     /** Platform threads, because requests block on the disk. */
     private static QueuedThreadPool threads(String name) {
-        var threads = new QueuedThreadPool(MAX_THREADS, 4, new BlockingArrayQueue<>(MAX_QUEUED));
+        var threads = new QueuedThreadPool(MAX_THREADS, 4);
         threads.setName(name);
         threads.setDaemon(true);
         threads.setStopTimeout(Duration.ofSeconds(1).toMillis());

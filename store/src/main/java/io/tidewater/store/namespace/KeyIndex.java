@@ -2,6 +2,7 @@ package io.tidewater.store.namespace;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +19,12 @@ final class KeyIndex {
     @Nullable
     StoredObject get(String key) {
         return objects.get(key);
+    }
+
+    Map<String, StoredObject> getAll(List<String> keys) {
+        Map<String, StoredObject> found = new HashMap<>();
+        keys.forEach(key -> found.computeIfAbsent(key, objects::get));
+        return found;
     }
 
     void put(StoredObject object) {

@@ -73,7 +73,7 @@ final class Namespace {
 
     Object answer(Query query) {
         return switch (query) {
-            case Query.Lookup(String key) -> new Query.Found(keys.get(key));
+            case Query.Lookup(List<String> wanted) -> new Query.Found(keys.getAll(wanted));
             case Query.ListKeys request -> keys.list(request);
             case Query.Heartbeat _ -> membership;
             case Query.Moves(String node, BlobId after, int limit) -> copies.moves(node, after, limit);

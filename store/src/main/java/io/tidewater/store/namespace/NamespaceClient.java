@@ -18,6 +18,8 @@ public final class NamespaceClient implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private final GroupClient group;
+    private final SharedLookups lookups = new SharedLookups(
+            keys -> ask(new Query.Lookup(keys), Query.Found.class).objects());
 
     public NamespaceClient(ClusterConfig config) {
         group = new GroupClient(new Group(config, voters(config)));
@@ -37,8 +39,9 @@ public final class NamespaceClient implements AutoCloseable {
         return Codec.decode(group.command(Codec.encode(command), TIMEOUT), Outcome.class);
     }
 
-    public Optional<StoredObject> lookup(String key) throws IOException {
-        return Optional.ofNullable(ask(new Query.Lookup(key), Query.Found.class).object());
+    /** @param slack how long it may wait to share a call with other lookups */
+    public Optional<StoredObject> lookup(String key, Duration slack) throws IOException {
+        return lookups.lookup(key, slack);
     }
 
     public Query.Listing list(Query.ListKeys request) throws IOException {

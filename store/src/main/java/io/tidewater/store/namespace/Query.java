@@ -2,15 +2,17 @@ package io.tidewater.store.namespace;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable read of the namespace. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Query {
-    record Lookup(String key) implements Query {}
+    record Lookup(List<String> keys) implements Query {}
 
-    record Found(@Nullable StoredObject object) {}
+    /** @param objects by key; absent keys are left out */
+    record Found(Map<String, StoredObject> objects) {}
 
     /** @param delimiter if not empty, keys that hold it after the prefix are rolled up into one common prefix */
     record ListKeys(String prefix, String delimiter, String after, int limit) implements Query {}

@@ -12,14 +12,15 @@ import io.tidewater.store.namespace.Outcome;
 import io.tidewater.store.namespace.Query;
 import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The store's one bucket: names from the namespace, joined to bytes from the nodes. */
 public record Bucket(String name, NamespaceClient namespace, Copies copies, Peers peers, Environment environment) {
-    Optional<StoredObject> find(String key) throws IOException {
-        return namespace.lookup(key);
+    Optional<StoredObject> find(String key, Duration slack) throws IOException {
+        return namespace.lookup(key, slack);
     }
 
     Query.Listing list(Query.ListKeys query) throws IOException {
@@ -52,7 +53,7 @@ public record Bucket(String name, NamespaceClient namespace, Copies copies, Peer
 
     /** If another request replaces the object meanwhile, this one counts as having come just before it. */
     void delete(String key) throws IOException {
-        Optional<StoredObject> object = find(key);
+        Optional<StoredObject> object = find(key, Duration.ZERO);
         if (object.isPresent()) {
             submit(new Command.Delete(key, object.get().blob()));
         }

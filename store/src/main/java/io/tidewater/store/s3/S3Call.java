@@ -118,7 +118,8 @@ final class S3Call {
     }
 
     private StoredObject find() throws IOException {
-        return bucket.find(request.key()).orElseThrow(() -> Code.NoSuchKey.because("The key does not exist."));
+        return bucket.find(request.key(), delay.slack())
+                .orElseThrow(() -> Code.NoSuchKey.because("The key does not exist."));
     }
 
     private void send(StoredObject object) throws IOException {

@@ -27,10 +27,18 @@ public final class Weather {
     final class Delay {
         private static final double NANOS_PER_BYTE = 10e6 / (1 << 20);
 
+        private static final long WORK_NANOS = 10_000_000;
+
         private final long firstByteAt;
 
         private Delay(long nanos) {
             firstByteAt = environment.nanoTime() + nanos;
+        }
+
+        /** How long the real work can be put off and still end within the delay. */
+        Duration slack() {
+            long left = firstByteAt - environment.nanoTime() - WORK_NANOS;
+            return Duration.ofNanos(delays ? Math.max(0, left) : 0);
         }
 
         void awaitByte(long offset) {

@@ -96,7 +96,9 @@ class NamespaceTest {
     }
 
     private StoredObject lookup(String key) {
-        return ((Query.Found) namespace.answer(new Query.Lookup(key))).object();
+        return ((Query.Found) namespace.answer(new Query.Lookup(List.of(key))))
+                .objects()
+                .get(key);
     }
 
     private List<BlobId> dead(StoredObject... objects) {
