@@ -30,6 +30,9 @@ public interface Cluster {
 
     void freeze(String node, boolean frozen);
 
+    /** Drops all packets between this node and the other nodes. Clients still reach it. */
+    void cutOff(String node, boolean cut);
+
     void wipe(String node);
 
     void start(String node);

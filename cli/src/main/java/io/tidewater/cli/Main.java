@@ -4,6 +4,7 @@ import io.tidewater.base.Units;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.command.BenchCommand;
 import io.tidewater.cli.command.CertificateCommand;
+import io.tidewater.cli.command.ChaosCommand;
 import io.tidewater.cli.command.DemoCommand;
 import io.tidewater.cli.command.DownCommand;
 import io.tidewater.cli.command.EnvCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
             StoreCommand.class,
             CertificateCommand.class,
             BenchCommand.class,
+            ChaosCommand.class,
             UserCommand.class,
             VerifyCommand.class,
             VersionCommand.class,

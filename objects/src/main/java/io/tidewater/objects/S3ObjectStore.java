@@ -56,12 +56,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     /** Uses the cluster's keys if it has any, and otherwise the usual AWS settings. */
     public static S3ObjectStore open(ClusterConfig config) {
+        return open(config, S3Location.of(config));
+    }
+
+    /** Like {@link #open(ClusterConfig)}, through only some of the store's addresses. */
+    public static S3ObjectStore open(ClusterConfig config, S3Location location) {
         boolean builtIn = config.get(Settings.STORE_ENDPOINT).isEmpty()
                 && !config.nodes(Role.STORE).isEmpty();
         TrustManager trust = builtIn && ClusterTls.isRequired(config)
                 ? ClusterTls.forClient(config).trustManager()
                 : null;
-        return new S3ObjectStore(S3Location.of(config), credentials(config), trust);
+        return new S3ObjectStore(location, credentials(config), trust);
     }
 
     public static AwsCredentialsProvider credentials(ClusterConfig config) {

@@ -19,6 +19,7 @@ public record OneFailedNode(Duration phase, List<Role> roles, List<Fault> faults
     public enum Fault {
         KILL,
         PAUSE,
+        CUT_OFF,
         WIPE
     }
 
@@ -59,6 +60,10 @@ public record OneFailedNode(Duration phase, List<Role> roles, List<Fault> faults
             cluster.freeze(node, true);
             Environment.SYSTEM.sleep(phase.dividedBy(2));
             cluster.freeze(node, false);
+        } else if (fault == Fault.CUT_OFF) {
+            cluster.cutOff(node, true);
+            Environment.SYSTEM.sleep(phase.dividedBy(2));
+            cluster.cutOff(node, false);
         } else {
             cluster.kill(node);
             if (fault == Fault.WIPE) {

@@ -67,6 +67,10 @@ public record Addresses(ClusterConfig config) {
         return jdbc(nodes, database);
     }
 
+    public String mirrorJdbcUrl(String database, NodeSpec only) {
+        return jdbc(List.of(only), database);
+    }
+
     public URI statusPage() {
         return new AdminClient(config).uri(firstQueryNode());
     }

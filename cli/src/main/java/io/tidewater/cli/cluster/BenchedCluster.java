@@ -2,8 +2,10 @@ package io.tidewater.cli.cluster;
 
 import com.google.common.io.MoreFiles;
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.bench.Cluster;
+import io.tidewater.chaos.fault.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Stream;
 
@@ -20,7 +23,14 @@ public final class BenchedCluster implements Cluster {
     private final LocalCluster cluster;
     private final Addresses addresses;
 
+    private final Optional<Network> network;
+
     public BenchedCluster(LocalCluster cluster) {
+        this(cluster, Optional.empty());
+    }
+
+    public BenchedCluster(LocalCluster cluster, Optional<Network> network) {
+        this.network = network;
         this.cluster = cluster;
         this.addresses = new Addresses(cluster.config());
     }
@@ -57,19 +67,20 @@ public final class BenchedCluster implements Cluster {
 
     @Override
     public void freeze(String node, boolean frozen) {
-        try {
-            new ProcessBuilder(
-                            "sh",
-                            "-c",
-                            "kill -%s %d"
-                                    .formatted(
-                                            frozen ? "STOP" : "CONT",
-                                            cluster.process(node).orElseThrow().pid()))
-                    .start()
-                    .onExit()
-                    .join();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        cluster.freeze(node, frozen);
+    }
+
+    @Override
+    public void cutOff(String name, boolean cut) {
+        NodeSpec node = cluster.config().node(name);
+        List<Network.Flow> flows = cluster.config().nodes().stream()
+                .filter(other -> !other.equals(node))
+                .flatMap(other -> Network.Flow.between(node, other))
+                .toList();
+        if (cut) {
+            network.orElseThrow().cut(flows);
+        } else {
+            network.orElseThrow().restore(flows);
         }
     }
 

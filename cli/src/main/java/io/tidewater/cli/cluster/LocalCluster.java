@@ -10,6 +10,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.UserError;
+import io.tidewater.chaos.fault.Shell;
 import io.tidewater.objects.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,9 +41,13 @@ public final class LocalCluster {
     private final NodeProcesses processes;
 
     private LocalCluster(Path dir) {
+        this(dir, _ -> List.of());
+    }
+
+    private LocalCluster(Path dir, Function<NodeSpec, List<String>> launcher) {
         this.dir = dir;
         this.config = ConfigFile.read(dir.resolve(CONFIG_FILE));
-        this.processes = new NodeProcesses(dir.resolve(CONFIG_FILE), dir.resolve("logs"));
+        this.processes = new NodeProcesses(dir.resolve(CONFIG_FILE), dir.resolve("logs"), launcher);
     }
 
     public static LocalCluster open(Path dir) {
@@ -86,6 +92,11 @@ public final class LocalCluster {
                     .applied()
                     .position();
         }
+    }
+
+    /** The same cluster, with these words put before the command of each node that it starts. */
+    public LocalCluster launchedBy(Function<NodeSpec, List<String>> launcher) {
+        return new LocalCluster(dir, launcher);
     }
 
     public Path dir() {
@@ -158,6 +169,18 @@ public final class LocalCluster {
                 return status;
             }
         }
+    }
+
+    /** Starts a node that is down, and does not wait for it. */
+    public void launch(String name) {
+        processes.launch(config, config.node(name), false);
+    }
+
+    /** Stops or continues the node's process, if it has one. */
+    public void freeze(String name, boolean frozen) {
+        process(name)
+                .ifPresent(process ->
+                        Shell.run("sh", "-c", "kill -%s %d".formatted(frozen ? "STOP" : "CONT", process.pid())));
     }
 
     public void stop(String name) {

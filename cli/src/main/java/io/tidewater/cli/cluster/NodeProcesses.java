@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The processes of a local cluster. Each is known by its command line, which no reused process id can mimic. */
@@ -24,8 +25,10 @@ final class NodeProcesses {
 
     private final Path configFile;
     private final Path logs;
+    private final Function<NodeSpec, List<String>> launcher;
 
-    NodeProcesses(Path configFile, Path logs) {
+    NodeProcesses(Path configFile, Path logs, Function<NodeSpec, List<String>> launcher) {
+        this.launcher = launcher;
         this.configFile = configFile;
         this.logs = logs;
     }
@@ -46,9 +49,9 @@ final class NodeProcesses {
     Process launch(ClusterConfig config, NodeSpec node, boolean acceptDataLoss) {
         Ports.requireFree(node);
         // Its own session keeps a node alive when the terminal that ran `up` is closed or interrupted.
-        List<String> command = new ArrayList<>(List.of(
-                "setsid",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        command.addAll(launcher.apply(node));
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JavaOptions.of(config, node));
         command.addAll(List.of(
                 "-Dlogback.configurationFile=logback-file.xml",

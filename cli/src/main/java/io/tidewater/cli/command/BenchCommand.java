@@ -2,6 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.base.Role;
 import io.tidewater.base.Units;
+import io.tidewater.base.UserError;
 import io.tidewater.bench.Report;
 import io.tidewater.bench.Run;
 import io.tidewater.bench.Scenario;
@@ -14,11 +15,13 @@ import io.tidewater.bench.scenario.GiantTransaction;
 import io.tidewater.bench.scenario.MainJob;
 import io.tidewater.bench.scenario.OneFailedNode;
 import io.tidewater.bench.scenario.RetentionBound;
+import io.tidewater.chaos.fault.Network;
 import io.tidewater.cli.cluster.BenchedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -99,8 +103,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--fail", split = ",", description = "The roles that the failure scenario hits (default: all).")
     List<Role> failedRoles = List.of(Role.values());
 
-    @Option(names = "--fault", split = ",", description = "Its faults: kill, pause or wipe (default: all).")
-    List<OneFailedNode.Fault> faults = List.of(OneFailedNode.Fault.values());
+    @Option(
+            names = "--fault",
+            split = ",",
+            description = "Its faults: kill, pause, wipe or, with --isolate, cut_off (default: all).")
+    List<OneFailedNode.Fault> faults = new ArrayList<>();
+
+    @Mixin
+    IsolateOption isolate = new IsolateOption();
 
     @Option(names = "--seed", description = "Repeats a run's data (default: a fresh one).")
     long seed = ThreadLocalRandom.current().nextLong(1L << 48);
@@ -121,13 +131,27 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
+        if (isolate.mustRerun()) {
+            return isolate.rerun();
+        }
         Scenario scenario = scenario();
+        Optional<Network> network = isolate.network();
         var workload = new Workload(seed, rate, analysts, startRows, tables, variants, scenario.patience());
-        var benched =
-                new BenchedCluster(cluster.up(Map.of(Role.SOURCE, name == Name.FAILURE ? 3 : 1), scenario.settings()));
+        var benched = new BenchedCluster(
+                cluster.up(Map.of(Role.SOURCE, name == Name.FAILURE ? 3 : 1), scenario.settings(), network), network);
         Report report = Run.execute(benched, workload, warmUp, scenario, Optional.ofNullable(timeline));
         report.print(System.out);
         return report.passed() ? 0 : 1;
+    }
+
+    private List<OneFailedNode.Fault> faults() {
+        List<OneFailedNode.Fault> possible = Stream.of(OneFailedNode.Fault.values())
+                .filter(fault -> isolate.wanted || fault != OneFailedNode.Fault.CUT_OFF)
+                .toList();
+        if (!possible.containsAll(faults)) {
+            throw new UserError("The fault cut_off needs --isolate.");
+        }
+        return faults.isEmpty() ? possible : faults;
     }
 
     private Scenario scenario() {
@@ -139,7 +163,7 @@ public final class BenchCommand implements Callable<Integer> {
             case BACKLOG -> new DeepBacklog(phase, Objects.requireNonNullElse(rows, 30_000_000L));
             case DRAIN -> new Drain(Objects.requireNonNullElse(rows, 30_000_000L));
             case BOUND -> new RetentionBound(phase, 100 * Objects.requireNonNullElse(rows, 2_000_000L));
-            case FAILURE -> new OneFailedNode(phase, failedRoles, faults);
+            case FAILURE -> new OneFailedNode(phase, failedRoles, faults());
             case ADHOC -> new AdHoc();
         };
     }

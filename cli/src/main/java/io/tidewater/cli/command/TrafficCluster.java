@@ -1,11 +1,15 @@
 package io.tidewater.cli.command;
 
 import io.tidewater.base.Role;
+import io.tidewater.base.UserError;
+import io.tidewater.chaos.fault.Network;
 import io.tidewater.cli.cluster.BenchedCluster;
 import io.tidewater.cli.cluster.ClusterPlan;
 import io.tidewater.cli.cluster.LocalCluster;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -27,9 +31,18 @@ final class TrafficCluster {
     ShapeOptions shape = new ShapeOptions();
 
     LocalCluster up(Map<Role, Integer> defaultCounts, Map<String, String> defaultSettings) {
+        return up(defaultCounts, defaultSettings, Optional.empty());
+    }
+
+    LocalCluster up(Map<Role, Integer> defaultCounts, Map<String, String> defaultSettings, Optional<Network> network) {
         boolean existed = LocalCluster.exists(dir);
+        if (network.isPresent() && (existed || keep)) {
+            throw new UserError(
+                    "--isolate makes a cluster that only this run can reach. Use a new --dir, without --keep.");
+        }
         ClusterPlan plan = existed ? shape.plan() : shape.plan().withDefaults(defaultCounts, defaultSettings);
-        LocalCluster cluster = LocalCluster.prepare(dir, plan);
+        LocalCluster cluster = LocalCluster.prepare(dir, plan)
+                .launchedBy(node -> network.map(own -> own.launcher(node)).orElse(List.of()));
         if (!existed && !keep) {
             Runtime.getRuntime().addShutdownHook(new Thread(new BenchedCluster(cluster)::destroy));
         }

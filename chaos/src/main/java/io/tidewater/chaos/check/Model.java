@@ -1,0 +1,135 @@
+package io.tidewater.chaos.check;
+
+import io.tidewater.chaos.history.Change;
+import io.tidewater.chaos.history.Digest;
+import io.tidewater.chaos.history.Digest.Operation;
+import io.tidewater.chaos.history.Event.Transaction;
+import io.tidewater.chaos.history.Probe;
+import io.tidewater.chaos.history.Table;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/** Runs commits on plain maps, and remembers the answer to every probe at every position. */
+final class Model {
+    private final Map<Table, Rows> tables = new EnumMap<>(Table.class);
+
+    Model() {
+        for (Table table : Table.values()) {
+            tables.put(table, new Rows());
+        }
+    }
+
+    /** Commits must come in the order of their positions. */
+    void commit(long position, Transaction transaction) {
+        for (Change change : transaction.changes()) {
+            rows(change.table()).apply(position, transaction.id(), change);
+        }
+    }
+
+    Digest answer(Probe probe, long position) {
+        Rows rows = rows(probe.table());
+        State state = rows.at(position);
+        return switch (probe.kind()) {
+            case ROWS -> state.rows;
+            case OVERDRAWN -> state.overdrawn;
+            case COLUMNS -> new Digest(state.rows.rows(), state.rows.hash() + state.rows.rows() * state.columnsHash);
+            case FEED -> state.feed.minus(rows.at(Math.min(position, probe.after())).feed);
+            case ORDERED_FEED -> state.orderedFeed;
+        };
+    }
+
+    private Rows rows(Table table) {
+        return Objects.requireNonNull(tables.get(table));
+    }
+
+    private record State(Digest rows, Digest overdrawn, long columnsHash, Digest feed, Digest orderedFeed) {
+        static final State EMPTY = new State(Digest.EMPTY, Digest.EMPTY, 0, Digest.EMPTY, Digest.EMPTY);
+    }
+
+    private record Row(long amount, long hash) {}
+
+    private static final class Rows {
+        private final NavigableMap<Long, Row> byId = new TreeMap<>();
+        private final Map<String, Integer> addedColumns = new HashMap<>();
+        private final NavigableMap<Long, State> states = new TreeMap<>();
+        private Digest all = Digest.EMPTY;
+        private Digest overdrawn = Digest.EMPTY;
+        private Digest feed = Digest.EMPTY;
+        private Digest orderedFeed = Digest.EMPTY;
+
+        State at(long position) {
+            Map.Entry<Long, State> found = states.floorEntry(position);
+            return found == null ? State.EMPTY : found.getValue();
+        }
+
+        void apply(long position, long txn, Change change) {
+            switch (change) {
+                case Change.Put put -> put(position, txn, put.id(), put.amount());
+                case Change.Load load ->
+                    LongStream.rangeClosed(load.first(), load.last())
+                            .forEach(id -> put(position, txn, id, load.amount()));
+                case Change.Add add ->
+                    range(add.first(), add.last())
+                            .forEach((id, row) -> put(position, txn, id, row.amount + add.amount()));
+                case Change.Delete delete ->
+                    range(delete.first(), delete.last()).forEach((id, _) -> delete(position, id));
+                case Change.Move move ->
+                    range(move.from(), move.from()).forEach((id, row) -> {
+                        delete(position, id);
+                        put(position, txn, move.to(), row.amount);
+                    });
+                case Change.Truncate _ -> {
+                    byId.clear();
+                    all = Digest.EMPTY;
+                    overdrawn = Digest.EMPTY;
+                    log(Digest.changeHash(position, Operation.TRUNCATE, 0, 0));
+                }
+                case Change.AddColumn add -> addedColumns.put(add.name(), add.value());
+                case Change.DropColumn drop -> addedColumns.remove(drop.name());
+                case Change.RenameColumn rename ->
+                    addedColumns.put(rename.to(), Objects.requireNonNullElse(addedColumns.remove(rename.from()), 0));
+            }
+            long columnsHash = addedColumns.entrySet().stream()
+                    .mapToLong(column -> Digest.columnHash(column.getKey(), column.getValue()))
+                    .sum();
+            states.put(position, new State(all, overdrawn, columnsHash, feed, orderedFeed));
+        }
+
+        private Map<Long, Row> range(long first, long last) {
+            return new TreeMap<>(byId.subMap(first, true, last, true));
+        }
+
+        private void put(long position, long txn, long id, long amount) {
+            var row = new Row(amount, Digest.rowHash(id, txn, amount));
+            boolean existed = remove(id);
+            byId.put(id, row);
+            all = all.with(row.hash);
+            overdrawn = amount < 0 ? overdrawn.with(row.hash) : overdrawn;
+            log(Digest.changeHash(position, existed ? Operation.UPDATE : Operation.INSERT, id, row.hash));
+        }
+
+        private void delete(long position, long id) {
+            remove(id);
+            log(Digest.changeHash(position, Operation.DELETE, id, 0));
+        }
+
+        private boolean remove(long id) {
+            Row row = byId.remove(id);
+            if (row != null) {
+                all = all.without(row.hash);
+                overdrawn = row.amount < 0 ? overdrawn.without(row.hash) : overdrawn;
+            }
+            return row != null;
+        }
+
+        private void log(long changeHash) {
+            feed = feed.with(changeHash);
+            orderedFeed = orderedFeed.followedBy(changeHash);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.tidewater.chaos.client;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Properties;
+
+/** How clients reach the cluster under test. */
+public interface Endpoints {
+    ClusterConfig config();
+
+    /** Connects to the source's leader. */
+    Connection source(Properties options) throws SQLException;
+
+    /** Connects to this one query node, so that a node that is cut off keeps being asked. */
+    Connection mirror(NodeSpec node, String database, Properties options) throws SQLException;
+
+    default boolean hasBuiltInSource() {
+        return !config().nodes(Role.SOURCE).isEmpty();
+    }
+}

@@ -1,0 +1,2 @@
+/** The clients whose calls make up a history. */
+package io.tidewater.chaos.client;

@@ -1,0 +1,86 @@
+package io.tidewater.chaos.fault;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.chaos.client.Moment;
+import io.tidewater.chaos.history.Fault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * Up to three faults that overlap, on different nodes. They may take a role's majority away, which costs only time. But
+ * at most one store disk and one source disk lose what they had synced, since no more is promised to be survived.
+ */
+record Round(Moment moment, List<Strike> strikes) {
+    private static final int MAX_STRIKES = 3;
+    private static final int REPLICAS = 3;
+
+    /** @param delay from the round's beginning */
+    record Strike(Fault fault, List<NodeSpec> nodes, Duration delay, Duration length, long seed) {}
+
+    /** The same seed draws the same faults. Half of them go for a role's leader, who may differ from run to run. */
+    static Round draw(long seed, List<Fault> faults, int most, ClusterConfig config, Set<String> leaders) {
+        var random = new SplittableRandom(seed);
+        Moment moment = Moment.values()[random.nextInt(Moment.values().length)];
+        List<Strike> strikes = new ArrayList<>();
+        for (int wanted = Math.min(most, random.nextInt(1, MAX_STRIKES + 1)), tries = 0;
+                strikes.size() < wanted && tries < 50;
+                tries++) {
+            Fault fault = faults.get(random.nextInt(faults.size()));
+            var strike = new Strike(
+                    fault,
+                    victims(fault, config, leaders, random),
+                    Duration.ofMillis(random.nextInt(strikes.isEmpty() ? 50 : 3000)),
+                    Duration.ofMillis(
+                            random.nextInt(10) == 0 ? random.nextInt(10_000, 30_000) : random.nextInt(500, 8000)),
+                    random.nextLong());
+            if (isSurvivable(strike, strikes, config)) {
+                strikes.add(strike);
+            }
+        }
+        return new Round(moment, strikes);
+    }
+
+    private static List<NodeSpec> victims(
+            Fault fault, ClusterConfig config, Set<String> leaders, RandomGenerator random) {
+        NodeSpec any = config.nodes().get(random.nextInt(config.nodes().size()));
+        boolean leader = random.nextBoolean();
+        return switch (fault) {
+            case KILL_ALL, POWER_LOSS_ALL -> config.nodes();
+            case STORE_OUTAGE -> config.nodes(Role.STORE);
+            case POSTGRES_CRASH -> List.of();
+            default ->
+                List.of(config.nodes(any.role()).stream()
+                        .filter(node -> leader && leaders.contains(node.name()))
+                        .findFirst()
+                        .orElse(any));
+        };
+    }
+
+    private static boolean isSurvivable(Strike strike, List<Strike> others, ClusterConfig config) {
+        if (others.stream()
+                .anyMatch(other ->
+                        other.nodes.equals(strike.nodes) || !Collections.disjoint(other.nodes, strike.nodes))) {
+            return false;
+        }
+        return losesDataOf(strike)
+                .map(role -> config.nodes(role).size() >= REPLICAS
+                        && others.stream().noneMatch(other -> losesDataOf(other).equals(Optional.of(role))))
+                .orElse(true);
+    }
+
+    private static Optional<Role> losesDataOf(Strike strike) {
+        return strike.nodes.stream()
+                .filter(_ -> strike.fault == Fault.EMPTY_DISK || strike.fault == Fault.OLD_DISK)
+                .map(NodeSpec::role)
+                .filter(role -> role == Role.STORE || role == Role.SOURCE)
+                .findFirst();
+    }
+}

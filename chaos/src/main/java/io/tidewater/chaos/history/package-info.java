@@ -1,0 +1,2 @@
+/** What clients sent and got back. */
+package io.tidewater.chaos.history;

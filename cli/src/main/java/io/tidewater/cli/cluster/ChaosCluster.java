@@ -1,0 +1,64 @@
+package io.tidewater.cli.cluster;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.chaos.client.Endpoints;
+import io.tidewater.chaos.fault.Processes;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+
+/** A cluster, as a chaos run reaches it and harms it. */
+public final class ChaosCluster {
+    private ChaosCluster() {}
+
+    public static Endpoints endpoints(ClusterConfig config) {
+        var addresses = new Addresses(config);
+        return new Endpoints() {
+            @Override
+            public ClusterConfig config() {
+                return config;
+            }
+
+            @Override
+            public Connection source(Properties options) throws SQLException {
+                return DriverManager.getConnection(addresses.sourceJdbcUrl(), options);
+            }
+
+            @Override
+            public Connection mirror(NodeSpec node, String database, Properties options) throws SQLException {
+                return DriverManager.getConnection(addresses.mirrorJdbcUrl(database, node), options);
+            }
+        };
+    }
+
+    public static Processes processes(LocalCluster cluster) {
+        return new Processes() {
+            @Override
+            public boolean isRunning(String node) {
+                return cluster.process(node).isPresent();
+            }
+
+            @Override
+            public void kill(String node) {
+                cluster.kill(node);
+            }
+
+            @Override
+            public void killAll() {
+                cluster.killAll();
+            }
+
+            @Override
+            public void freeze(String node, boolean frozen) {
+                cluster.freeze(node, frozen);
+            }
+
+            @Override
+            public void launch(String node) {
+                cluster.launch(node);
+            }
+        };
+    }
+}
