@@ -10,10 +10,13 @@ import io.tidewater.chaos.history.Times;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Holds the source to its bound, both by its own figure and by counting what it took while the store was out. */
+/**
+ * Holds the source to its bound. While the store is out the backlog cannot shrink, so once it has reached the bound, by
+ * the source's figure or by the random bytes that it has taken since, no transaction that begins may commit.
+ */
 final class BoundCheck {
-    /** Commit and rollback records always fit, so the log may pass the bound by a little. */
-    private static final long CLOSING_RECORDS_BYTES = 64 << 10;
+    /** Writes that were admitted below the bound still finish: here a chunk of a giant transaction and a wide row. */
+    private static final long ADMITTED_BYTES = 3 << 19;
 
     private BoundCheck() {}
 
@@ -26,27 +29,46 @@ final class BoundCheck {
         List<String> violations = new ArrayList<>();
         for (Status status : history.all(Status.class)) {
             long backlog = status.backlogBytes().orElse(0);
-            if (backlog > bound + CLOSING_RECORDS_BYTES) {
+            if (backlog > bound + ADMITTED_BYTES) {
                 violations.add("At %s the source held %d bytes, over its bound of %d."
                         .formatted(Times.text(status.start()), backlog, bound));
             }
         }
-        for (Injected outage : history.all(Injected.class)) {
-            long taken = outage.fault() == Fault.STORE_OUTAGE ? randomBytesTaken(history, outage) : 0;
-            if (taken > bound) {
-                violations.add("With the store out from %s, the source acknowledged %d bytes, over its bound of %d."
-                        .formatted(Times.text(outage.start()), taken, bound));
-            }
-        }
+        history.all(Injected.class).stream()
+                .filter(fault -> fault.fault() == Fault.STORE_OUTAGE)
+                .forEach(outage -> violations.addAll(admittedAtBound(history, outage, bound)));
         return violations;
     }
 
-    private static long randomBytesTaken(History history, Injected outage) {
-        return history.acknowledged().stream()
+    private static List<String> admittedAtBound(History history, Injected outage, long bound) {
+        List<Transaction> taken = history.acknowledged().stream()
                 .filter(transaction -> transaction.start() >= outage.start() && transaction.end() <= outage.end())
-                .map(Transaction::changes)
-                .flatMap(List::stream)
-                .mapToLong(change -> change instanceof Change.Put put ? put.noteBytes() : 0)
-                .sum();
+                .toList();
+        long reached = Math.min(
+                filledAt(taken, bound),
+                history.all(Status.class).stream()
+                        .filter(status -> status.start() >= outage.start()
+                                && status.backlogBytes().orElse(0) >= bound)
+                        .mapToLong(Status::end)
+                        .min()
+                        .orElse(Long.MAX_VALUE));
+        return taken.stream()
+                .filter(transaction -> transaction.start() > reached)
+                .map(transaction -> "The bound was reached by %s, yet transaction %d began at %s and committed."
+                        .formatted(Times.text(reached), transaction.id(), Times.text(transaction.start())))
+                .toList();
+    }
+
+    private static long filledAt(List<Transaction> taken, long bound) {
+        long bytes = 0;
+        for (Transaction transaction : taken) {
+            bytes += transaction.changes().stream()
+                    .mapToLong(change -> change instanceof Change.Put put ? put.noteBytes() : 0)
+                    .sum();
+            if (bytes >= bound) {
+                return transaction.end();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 }

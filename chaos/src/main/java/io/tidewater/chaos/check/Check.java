@@ -28,7 +28,7 @@ public enum Check {
             "Once faults are healed, the cluster is healthy and new commits reach the mirror.",
             LivenessChecks::progress),
     EXPLAINED("Whenever writes, reads or apply stall, status names a problem.", LivenessChecks::explained),
-    BOUNDED("The source acknowledges no more than source.max_backlog beyond the store.", BoundCheck::violations),
+    BOUNDED("Once its backlog has reached source.max_backlog, the source admits no write.", BoundCheck::violations),
     LINEARIZABLE("The store's create, get, list and delete are linearizable.", StoreCheck::violations);
 
     private final String promise;

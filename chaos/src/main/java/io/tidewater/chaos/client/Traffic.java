@@ -20,9 +20,6 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -56,8 +53,7 @@ public final class Traffic {
     private final StoreClients storeClients;
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private final CompletableFuture<Void> stopping = new CompletableFuture<>();
-    private final Semaphore giantsWanted = new Semaphore(0);
-    private final Map<Moment, SynchronousQueue<Moment>> moments = new ConcurrentHashMap<>();
+    private final Map<Moment, CompletableFuture<Void>> awaited = new ConcurrentHashMap<>();
 
     public Traffic(Endpoints endpoints, Recorder recorder, Load load) {
         this.endpoints = endpoints;
@@ -94,10 +90,10 @@ public final class Traffic {
     }
 
     /** Returns at that moment, or after a few seconds if it does not come. */
-    public void await(Moment moment) throws InterruptedException {
+    public void await(Moment moment) {
         if (moment != Moment.ANY) {
-            giantsWanted.release(moment == Moment.DDL_COMMITTING ? 0 : 1);
-            rendezvous(moment).poll(10, TimeUnit.SECONDS);
+            Environment.SYSTEM.await(
+                    awaited.computeIfAbsent(moment, _ -> new CompletableFuture<>()), Duration.ofSeconds(10));
         }
     }
 
@@ -136,28 +132,28 @@ public final class Traffic {
     /** Waits for each client's last call, and throws if a client broke. */
     void stop() {
         stopping.complete(null);
-        giantsWanted.release();
         clients.forEach(CompletableFuture::join);
     }
 
     private boolean sendGiant(Writer writer, RandomGenerator random) {
-        try {
-            var _ = giantsWanted.tryAcquire(BETWEEN_GIANTS.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
-        if (stopping.isDone()) {
-            return true;
+        long due = System.nanoTime() + BETWEEN_GIANTS.toNanos();
+        while (System.nanoTime() < due && awaited.keySet().stream().allMatch(Moment.DDL_COMMITTING::equals)) {
+            if (Environment.SYSTEM.await(stopping, Duration.ofMillis(50))) {
+                return true;
+            }
         }
         announce(Moment.GIANT_OPEN);
         Optional<Transaction> sent =
                 writer.send(Plan.giant(load.giantRows(), random), () -> announce(Moment.GIANT_COMMITTING));
+        if (sent.filter(Transaction::acknowledged).isEmpty()) {
+            return false;
+        }
         Environment.SYSTEM.await(
                 stopping,
                 Duration.ofMillis(random.nextLong(
                         endpoints.config().get(Settings.APPLY_INTERVAL).toMillis() + 1000)));
         announce(Moment.GIANT_COMPACTING);
-        return sent.isPresent();
+        return true;
     }
 
     private boolean noted(Optional<Transaction> sent) {
@@ -198,11 +194,7 @@ public final class Traffic {
     }
 
     private void announce(Moment moment) {
-        var _ = rendezvous(moment).offer(moment);
-    }
-
-    private SynchronousQueue<Moment> rendezvous(Moment moment) {
-        return moments.computeIfAbsent(moment, _ -> new SynchronousQueue<>());
+        Optional.ofNullable(awaited.remove(moment)).ifPresent(waiter -> waiter.complete(null));
     }
 
     /** Takes a step about every {@code pace}, and more slowly while steps fail. */

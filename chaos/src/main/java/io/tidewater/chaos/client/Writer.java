@@ -83,11 +83,8 @@ final class Writer implements AutoCloseable {
 
     /** Whether an error in reply to COMMIT promises that nothing was committed. Classes 08 and 57P are lost connections. */
     private static boolean isRefusal(Exception failure) {
-        return failure instanceof SQLException sql
-                && sql.getSQLState() instanceof String state
-                && !state.equals(OUTCOME_UNKNOWN)
-                && !state.startsWith("08")
-                && !state.startsWith("57P");
+        String state = failure instanceof SQLException sql ? sql.getSQLState() : null;
+        return state != null && !state.equals(OUTCOME_UNKNOWN) && !state.startsWith("08") && !state.startsWith("57P");
     }
 
     private void execute(long txn, Change change) throws SQLException, IOException {

@@ -40,7 +40,7 @@ public final class Nemesis {
     }
 
     /** Stops after that many faults, when time is up, or at the first round from which the cluster does not recover. */
-    public void play(long seed, List<Fault> faults, int count, BooleanSupplier timeIsUp) throws InterruptedException {
+    public void play(long seed, List<Fault> faults, int count, BooleanSupplier timeIsUp) {
         var seeds = new SplittableRandom(seed);
         for (int played = 0; played < count && !timeIsUp.getAsBoolean(); ) {
             Round round = Round.draw(seeds.nextLong(), faults, count - played, testbed.config(), leaders());

@@ -236,15 +236,25 @@ class CheckTest {
 
     @Test
     void theSourceMustNotReportMoreThanItsBound() {
-        events.add(new Status(0, 1, true, List.of(), OptionalLong.of(2 * BOUND)));
+        events.add(new Status(0, 1, true, List.of(), OptionalLong.of(3 * BOUND)));
         assertThat(failed()).containsExactly(Check.BOUNDED);
     }
 
     @Test
-    void theSourceMustNotTakeMoreThanItsBoundWhileTheStoreIsOut() {
-        committed(3, 13, 3, new Change.Put(Table.BALLAST, 1, 0, BOUND + 1));
-        assertThat(failed()).isEmpty();
+    void theSourceMustRefuseOnceItHasTakenItsBound() {
         events.add(new Injected(3 * SECOND, 5 * SECOND, Fault.STORE_OUTAGE, List.of(), ""));
+        committed(3, 13, 3, new Change.Put(Table.BALLAST, 1, 0, BOUND));
+        assertThat(failed()).isEmpty();
+        committed(4, 14, 4);
+        assertThat(failed()).containsExactly(Check.BOUNDED);
+    }
+
+    @Test
+    void theSourceMustRefuseOnceItReportsItsBound() {
+        events.add(new Injected(3 * SECOND, 5 * SECOND, Fault.STORE_OUTAGE, List.of(), ""));
+        events.add(new Status(3 * SECOND, 3 * SECOND, true, List.of(), OptionalLong.of(BOUND)));
+        assertThat(failed()).isEmpty();
+        committed(3, 13, 4);
         assertThat(failed()).containsExactly(Check.BOUNDED);
     }
 

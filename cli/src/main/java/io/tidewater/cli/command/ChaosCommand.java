@@ -133,7 +133,7 @@ public final class ChaosCommand implements Callable<Integer> {
     ShapeOptions shape = new ShapeOptions();
 
     @Override
-    public Integer call() throws IOException, SQLException, InterruptedException {
+    public Integer call() throws IOException, SQLException {
         if (recorded != null) {
             return Report.print(History.read(recorded), System.out) ? 0 : 1;
         }
@@ -165,7 +165,7 @@ public final class ChaosCommand implements Callable<Integer> {
         return Report.print(History.read(historyFile()), System.out);
     }
 
-    private boolean harm() throws IOException, SQLException, InterruptedException {
+    private boolean harm() throws IOException, SQLException {
         Optional<Network> network = isolate.network();
         LocalCluster plain = LocalCluster.prepare(dir, shape.plan().withDefaults(Map.of(), SETTINGS));
         Path scratch = plain.dir().resolve("faults");
