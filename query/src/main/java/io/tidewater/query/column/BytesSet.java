@@ -3,7 +3,6 @@ package io.tidewater.query.column;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter.Bound;
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
@@ -22,18 +21,58 @@ final class BytesSet implements ValueSet {
     /** Whether the values below the first edge belong to the set. */
     final boolean startsInside;
 
-    /** For a list, the hashes of its values. */
-    private final int @Nullable [] hashes;
+    private final @Nullable Listed listed;
 
-    /** For a list, a bit for each hash, which spares most strangers the search. */
-    private final long @Nullable [] hashBits;
+    /** The values of a list, in a hash table with open addressing. */
+    private static final class Listed {
+        final List<byte[]> values;
+        final int[] hashes;
 
-    private BytesSet(ValueOrder order, List<byte[]> edges, boolean startsInside, int @Nullable [] hashes) {
+        /** A value's hash in the high half and its index plus one in the low half; a quarter full at most. */
+        private final long[] slots;
+
+        private final int shift;
+
+        Listed(List<byte[]> values) {
+            this.values = values;
+            hashes = values.stream()
+                    .mapToInt(value -> hash(value, 0, value.length))
+                    .toArray();
+            slots = new long[8 * Integer.highestOneBit(Math.max(1, hashes.length))];
+            shift = Integer.numberOfLeadingZeros(slots.length) + 1;
+            for (int i = 0; i < hashes.length; i++) {
+                int slot = hashes[i] >>> shift;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & (slots.length - 1);
+                }
+                slots[slot] = ((long) hashes[i] << 32) | (i + 1L);
+            }
+        }
+
+        boolean contains(byte[] data, int from, int to) {
+            if (hashes.length == 1) {
+                return matches(0, data, from, to);
+            }
+            int hash = hash(data, from, to);
+            for (int slot = hash >>> shift; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+                if ((int) (slots[slot] >> 32) == hash && matches((int) slots[slot] - 1, data, from, to)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private boolean matches(int index, byte[] data, int from, int to) {
+            byte[] value = values.get(index);
+            return Arrays.equals(data, from, to, value, 0, value.length);
+        }
+    }
+
+    private BytesSet(ValueOrder order, List<byte[]> edges, boolean startsInside, @Nullable Listed listed) {
         this.order = order;
         this.edges = edges.toArray(byte[][]::new);
         this.startsInside = startsInside;
-        this.hashes = hashes;
-        this.hashBits = hashes == null || hashes.length < 2 ? null : bitsOf(hashes);
+        this.listed = listed;
     }
 
     static BytesSet range(ValueOrder order, @Nullable Bound lower, @Nullable Bound upper) {
@@ -68,10 +107,9 @@ final class BytesSet implements ValueSet {
         byte[][] sorted = values.toArray(byte[][]::new);
         Arrays.sort(sorted, (left, right) -> compare(order, left, right));
         List<byte[]> edges = new ArrayList<>();
-        int[] hashes = new int[sorted.length];
+        List<byte[]> distinct = new ArrayList<>();
         for (int i = 0; i < sorted.length; i++) {
             byte[] value = sorted[i];
-            hashes[i] = hash(value, 0, value.length);
             if (i > 0 && Arrays.equals(value, sorted[i - 1])) {
                 continue;
             }
@@ -81,8 +119,9 @@ final class BytesSet implements ValueSet {
                 edges.add(value);
             }
             edges.add(successor(value));
+            distinct.add(value);
         }
-        return new BytesSet(order, edges, false, hashes);
+        return new BytesSet(order, edges, false, new Listed(distinct));
     }
 
     static int hash(byte[] data, int from, int to) {
@@ -90,13 +129,7 @@ final class BytesSet implements ValueSet {
     }
 
     boolean contains(byte[] data, int from, int to) {
-        if (hashBits != null && !Bits.get(hashBits, hashBit(hash(data, from, to), hashBits))) {
-            return false;
-        }
-        if (hashes != null && hashes.length == 1) {
-            return Arrays.equals(data, from, to, edges[0], 0, edges[0].length);
-        }
-        return isInsideAfter(edgesUpTo(data, from, to));
+        return listed != null ? listed.contains(data, from, to) : isInsideAfter(edgesUpTo(data, from, to));
     }
 
     /** The number of edges at or below the value. */
@@ -135,24 +168,12 @@ final class BytesSet implements ValueSet {
 
     @Override
     public int @Nullable [] hashes() {
-        return hashes != null && hashes.length <= MAX_INDEX_PROBES ? hashes : null;
+        return listed != null && listed() <= MAX_INDEX_PROBES ? listed.hashes : null;
     }
 
     @Override
     public int listed() {
-        return hashes == null ? -1 : hashes.length;
-    }
-
-    private static long[] bitsOf(int[] hashes) {
-        long[] bits = new long[hashes.length];
-        for (int hash : hashes) {
-            Bits.set(bits, hashBit(hash, bits));
-        }
-        return bits;
-    }
-
-    private static int hashBit(int hash, long[] bits) {
-        return (int) ((Integer.toUnsignedLong(hash) * bits.length) >>> 26);
+        return listed == null ? -1 : listed.hashes.length;
     }
 
     private static int compare(ValueOrder order, byte[] left, byte[] right) {

@@ -13,7 +13,7 @@ public sealed interface DecodedColumn extends Weighed permits LongColumn, Dictio
         return switch (vector) {
             case LongVector longs -> new LongColumn(longs, order);
             case BytesVector bytes when bytes.codes() == null -> new PlainBytesColumn(bytes, order);
-            case BytesVector bytes -> new DictionaryColumn(bytes);
+            case BytesVector bytes -> new DictionaryColumn(bytes, order);
         };
     }
 

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class DictionaryColumn implements DecodedColumn {
     private final byte[] data;
     private final int[] offsets;
+    private final PlainBytesColumn entries;
     private final LongColumn codes;
 
-    DictionaryColumn(BytesVector vector) {
+    DictionaryColumn(BytesVector vector, ValueOrder order) {
         data = vector.data();
         offsets = vector.offsets();
+        entries = new PlainBytesColumn(new BytesVector(data, offsets, null, null), order);
         int[] narrow = Objects.requireNonNull(vector.codes());
         long[] wide = new long[narrow.length];
         for (int row = 0; row < wide.length; row++) {
@@ -28,24 +30,22 @@ final class DictionaryColumn implements DecodedColumn {
     @Override
     public void retain(ValueSet values, Selection selection) {
         BytesSet set = (BytesSet) values;
-        int entries = offsets.length - 1;
-        if (selection.count() < entries) {
+        if (!isSorted() && selection.count() < entries.size()) {
             selection.remove(nulls());
-            selection.retainIf(row -> accepts(set, code(row)));
+            selection.retainIf(row -> set.contains(data, offsets[code(row)], offsets[code(row) + 1]));
             return;
         }
-        long[] accepted = new long[entries];
-        int count = 0;
-        for (int entry = 0; entry < entries; entry++) {
-            if (accepts(set, entry)) {
-                accepted[count++] = entry;
-            }
+        Selection accepted = Selection.all(entries.size());
+        entries.retain(set, accepted);
+        if (accepted.isEmpty()) {
+            selection.clear();
+        } else {
+            codes.retain(
+                    LongSet.of(
+                            ValueOrder.INTEGERS,
+                            Arrays.stream(accepted.rows()).asLongStream().toArray()),
+                    selection);
         }
-        codes.retain(LongSet.of(ValueOrder.INTEGERS, Arrays.copyOf(accepted, count)), selection);
-    }
-
-    private boolean accepts(BytesSet set, int entry) {
-        return set.contains(data, offsets[entry], offsets[entry + 1]);
     }
 
     private int code(int row) {
@@ -80,8 +80,7 @@ final class DictionaryColumn implements DecodedColumn {
 
     @Override
     public int[] hashes() {
-        int[] byEntry = new int[offsets.length - 1];
-        Arrays.setAll(byEntry, entry -> BytesSet.hash(data, offsets[entry], offsets[entry + 1]));
+        int[] byEntry = entries.hashes();
         int[] hashes = new int[size()];
         for (int row = 0; row < hashes.length; row++) {
             hashes[row] = byEntry[code(row)];
@@ -101,11 +100,11 @@ final class DictionaryColumn implements DecodedColumn {
 
     @Override
     public boolean isSorted() {
-        return false;
+        return codes.isSorted() && entries.isSorted();
     }
 
     @Override
     public long retainedBytes() {
-        return 64 + data.length + (long) Integer.BYTES * offsets.length + codes.retainedBytes();
+        return entries.retainedBytes() + codes.retainedBytes();
     }
 }

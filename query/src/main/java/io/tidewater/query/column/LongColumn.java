@@ -149,6 +149,7 @@ final class LongColumn implements DecodedColumn {
 
     private void retainByZones(LongSet set, long[] words) {
         int wordsPerZone = ZONE_ROWS / Long.SIZE;
+        long[] denseBits = set.denseBits();
         for (int from = 0, at = 0; from < words.length; from += wordsPerZone, at += 2) {
             int to = Math.min(words.length, from + wordsPerZone);
             while (to > from && words[to - 1] == 0) {
@@ -159,6 +160,8 @@ final class LongColumn implements DecodedColumn {
                 Arrays.fill(words, from, to, 0);
             } else if (verdict == Verdict.SOME && set.lows.length == 1) {
                 retainBetween(set.lows[0], set.highs[0], words, from, to);
+            } else if (verdict == Verdict.SOME && denseBits != null) {
+                retainDense(denseBits, set.lows[0], words, from, to);
             } else if (verdict == Verdict.SOME) {
                 retainMembers(set, words, from, to);
             }
@@ -184,6 +187,20 @@ final class LongColumn implements DecodedColumn {
                 }
             }
             words[w] = word & passed;
+        }
+    }
+
+    private void retainDense(long[] bits, long lowest, long[] words, int from, int to) {
+        long outside = (long) bits.length * Long.SIZE - 1;
+        for (int w = from; w < to; w++) {
+            long passed = 0;
+            for (long rest = words[w]; rest != 0; rest &= rest - 1) {
+                int bit = Long.numberOfTrailingZeros(rest);
+                long offset = rank((w << 6) + bit) - lowest;
+                int index = (int) (offset >= 0 && offset < outside ? offset : outside);
+                passed |= ((bits[index >>> 6] >>> index) & 1) << bit;
+            }
+            words[w] = passed;
         }
     }
 

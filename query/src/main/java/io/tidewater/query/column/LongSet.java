@@ -79,13 +79,15 @@ final class LongSet implements ValueSet {
         long[] lows = new long[ranks.length];
         long[] highs = new long[ranks.length];
         int intervals = 0;
+        int distinct = 0;
         for (long rank : ranks) {
+            distinct += intervals == 0 || rank != highs[intervals - 1] ? 1 : 0;
             if (intervals == 0 || Long.compareUnsigned(rank - highs[intervals - 1], 1) > 0) {
                 lows[intervals++] = rank;
             }
             highs[intervals - 1] = rank;
         }
-        var set = new LongSet(order, Arrays.copyOf(lows, intervals), Arrays.copyOf(highs, intervals), values.length);
+        var set = new LongSet(order, Arrays.copyOf(lows, intervals), Arrays.copyOf(highs, intervals), distinct);
         if (ranks.length <= MAX_INDEX_PROBES) {
             set.hashes = Arrays.stream(ranks).mapToInt(LongSet::hash).toArray();
         }
@@ -98,7 +100,7 @@ final class LongSet implements ValueSet {
     private void noteMembers(long[] ranks) {
         long span = ranks[ranks.length - 1] - ranks[0];
         dense = span >= 0 && span >>> 6 < Math.min((long) DENSE_WORDS_PER_VALUE * ranks.length + 64, 1 << 22);
-        long[] bits = dense ? Bits.allocate((int) span + 1) : new long[Integer.highestOneBit(ranks.length)];
+        long[] bits = dense ? Bits.allocate((int) span + 2) : new long[Integer.highestOneBit(ranks.length)];
         for (long rank : ranks) {
             Bits.set(bits, dense ? (int) (rank - ranks[0]) : hashBit(rank, bits));
         }
@@ -114,16 +116,15 @@ final class LongSet implements ValueSet {
         return (int) ((rank * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
+    /** A bit for each rank from the lowest on, followed by a clear one, if the set is held that way. */
+    long @Nullable [] denseBits() {
+        return dense ? members : null;
+    }
+
     boolean contains(long rank) {
         long[] bits = members;
-        if (bits != null) {
-            if (dense) {
-                long offset = rank - lows[0];
-                return offset >>> 6 < bits.length && Bits.get(bits, (int) offset);
-            }
-            if (!Bits.get(bits, hashBit(rank, bits))) {
-                return false;
-            }
+        if (bits != null && !dense && !Bits.get(bits, hashBit(rank, bits))) {
+            return false;
         }
         int interval = firstReaching(rank);
         return interval < lows.length && lows[interval] <= rank;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Byte strings that repeat too little for a dictionary. */
 final class PlainBytesColumn implements DecodedColumn {
     /** A binary search costs about as much as testing this many rows. */
-    private static final int ROWS_PER_SEARCH = 16;
+    private static final int ROWS_PER_SEARCH = 32;
 
     private final BytesVector vector;
     private final boolean sorted;

@@ -35,6 +35,6 @@ public sealed interface ValueSet permits LongSet, BytesSet {
     /** The hashes of the set's values, as {@link DecodedColumn#hashes} gives them, if it is a short list of values. */
     int @Nullable [] hashes();
 
-    /** The number of values that the set was made from, or -1 if it is not a list. */
+    /** At least the number of distinct values in a set that was made from a list, and otherwise -1. */
     int listed();
 }

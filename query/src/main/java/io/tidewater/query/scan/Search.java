@@ -24,6 +24,7 @@ final class Search {
     private final TableView view;
     private final GroupWalk walk;
     private final Supplier<Predicate> filter;
+    private final long maxRows;
     private final Cancellation cancellation;
     private final Reach filtered;
     private final Reach yielded;
@@ -32,15 +33,18 @@ final class Search {
     private long rowsMasked;
     private long rowsFound;
 
+    /** @param maxRows no more rows than this can pass, so that the search may end once it has found them */
     Search(
             TableView view,
             GroupWalk walk,
             Supplier<Predicate> filter,
+            long maxRows,
             List<Need> outputNeeds,
             Cancellation cancellation) {
         this.view = view;
         this.walk = walk;
         this.filter = filter;
+        this.maxRows = maxRows;
         this.cancellation = cancellation;
         filtered = new Reach(filter.get().needs().distinct().toList());
         yielded = new Reach(outputNeeds);
@@ -49,7 +53,7 @@ final class Search {
     /** Any number of threads may call this. */
     @Nullable
     Hit next() {
-        for (Group group; (group = walk.next()) != null; ) {
+        for (Group group; !hasFoundAll() && (group = walk.next()) != null; ) {
             cancellation.check();
             Predicate predicate = filter.get();
             Verdict verdict = predicate.verdict(group);
@@ -71,6 +75,10 @@ final class Search {
             }
         }
         return null;
+    }
+
+    private synchronized boolean hasFoundAll() {
+        return rowsFound >= maxRows;
     }
 
     synchronized ScanCounts counts(long files, long pendingFiles, long rows) {

@@ -39,6 +39,9 @@ final class TableScan implements Scan {
     /** A guess at the rows that share one value of the first of several key columns. */
     private static final int ROWS_PER_KEY_PREFIX = 16;
 
+    private static final Comparator<Statistics> NEWEST_FIRST =
+            Comparator.comparingLong(Statistics::recency).reversed();
+
     private final TableView view;
     private final ScanRequest request;
     private final List<Column> output;
@@ -88,7 +91,7 @@ final class TableScan implements Scan {
 
     /** Finds the rows now, unless there are more than the limit. */
     void findAtMost(int limit) {
-        Search search = search(parts, () -> filter, null);
+        Search search = search(() -> filter, null);
         var count = new AtomicLong();
         int threads = (int) Math.clamp(rowsToRead() / (8 * ROWS_PER_THREAD), 1, MAX_PLANNING_THREADS);
         List<List<Hit>> shares = storage.environment().inParallel(Collections.nCopies(threads, search), shared -> {
@@ -106,8 +109,7 @@ final class TableScan implements Scan {
 
     void findLeaders(TopN topN) {
         var leaders = new Leaders(topN, column(topN.columnId()), filter);
-        Comparator<Statistics> order = leaders.mostPromisingFirst();
-        Search search = search(parts.stream().sorted(order).toList(), leaders::filter, order);
+        Search search = search(leaders::filter, leaders.mostPromisingFirst());
         for (Hit hit; (hit = search.next()) != null; ) {
             leaders.offer(hit);
         }
@@ -184,7 +186,7 @@ final class TableScan implements Scan {
     public Pass open() {
         List<Hit> hits = found;
         if (hits == null) {
-            return new HitPass(search(parts, () -> filter, null)::next, output, threadsFor(rowsToRead()));
+            return new HitPass(search(() -> filter, null)::next, output, threadsFor(rowsToRead()));
         }
         var taken = new AtomicInteger();
         return new HitPass(
@@ -201,15 +203,22 @@ final class TableScan implements Scan {
         return Math.clamp(rows / ROWS_PER_THREAD, 1, MAX_THREADS);
     }
 
-    private Search search(List<Part> ordered, Supplier<Predicate> current, @Nullable Comparator<Statistics> order) {
+    private Search search(Supplier<Predicate> current, @Nullable Comparator<Statistics> order) {
         List<Column> read = Stream.concat(filter.needs().map(need -> column(need.columnId())), output.stream())
                 .distinct()
                 .toList();
         List<Need> outputNeeds = Stream.concat(
                         output.stream().map(column -> new Need(Need.Kind.VALUES, column.id())), Stream.of(Need.MASKS))
                 .toList();
-        var search = new Search(
-                view, new GroupWalk(ordered, current, order, read, storage), current, outputNeeds, cancellation);
+        // A table has one row for each key, and the keys that queries look up tend to be those of recent rows.
+        boolean byKey =
+                !request.feed() && view.schema().keyColumnIds().size() == 1 && keysAskedFor() < Integer.MAX_VALUE;
+        List<Part> ordered = order != null || byKey
+                ? parts.stream().sorted(order != null ? order : NEWEST_FIRST).toList()
+                : parts;
+        var walk = new GroupWalk(ordered, current, order, read, storage);
+        var search =
+                new Search(view, walk, current, byKey ? keysAskedFor() : Long.MAX_VALUE, outputNeeds, cancellation);
         lastSearch = search;
         return search;
     }

@@ -8,6 +8,8 @@ import org.roaringbitmap.RoaringBitmap;
  * the cost is that of the smaller side times the logarithm of the ratio of their sizes.
  */
 public final class KeyIntersection {
+    private static final int FIRST_STRIDE = 8;
+
     private KeyIntersection() {}
 
     /** Receives matches in ascending order. */
@@ -19,6 +21,10 @@ public final class KeyIntersection {
 
     /** Reports, once each, the rows whose key is among the probes. */
     public static void forEachMatch(Keys rows, Keys probes, Matches matches) {
+        if (rows instanceof FixedKeys fixedRows && probes instanceof FixedKeys fixedProbes) {
+            forEachFixedMatch(fixedRows, fixedProbes, matches);
+            return;
+        }
         int rowCount = rows.size();
         int probeCount = probes.size();
         int row = 0;
@@ -33,6 +39,45 @@ public final class KeyIntersection {
                 matches.accept(row++, probe);
             }
         }
+    }
+
+    /** Skips by the first word alone, which is one array of longs, and compares whole keys only where it is equal. */
+    private static void forEachFixedMatch(FixedKeys rows, FixedKeys probes, Matches matches) {
+        long[] rowWords = rows.words()[0];
+        long[] probeWords = probes.words()[0];
+        int row = 0;
+        int probe = 0;
+        while (row < rowWords.length && probe < probeWords.length) {
+            if (rowWords[row] < probeWords[probe]) {
+                row = gallop(rowWords, row, probeWords[probe]);
+            } else if (rowWords[row] > probeWords[probe]) {
+                probe = gallop(probeWords, probe, rowWords[row]);
+            } else {
+                int order = rows.compare(row, probes, probe);
+                if (order < 0) {
+                    row = gallop(rows, row, rowWords.length, probes, probe);
+                } else if (order > 0) {
+                    probe = gallop(probes, probe, probeWords.length, rows, row);
+                } else {
+                    matches.accept(row++, probe);
+                }
+            }
+        }
+    }
+
+    private static int gallop(long[] words, int below, long target) {
+        int low = below;
+        int step = FIRST_STRIDE;
+        while (step < words.length - low && words[low + step] < target) {
+            low += step;
+            step *= 2;
+        }
+        // Halving without a branch on the data, whose outcome could not be predicted.
+        for (int length = Math.min(step, words.length - low); length > 1; length -= length >>> 1) {
+            int middle = low + (length >>> 1);
+            low = words[middle] < target ? middle : low;
+        }
+        return low + 1;
     }
 
     /** The rows that the probes hide, numbered from {@code firstRow}. */
