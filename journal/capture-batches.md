@@ -45,7 +45,7 @@ and only the changed table's segments are cut there.
 
 **The epoch is the head's plus one, not the consensus term.** With the term, a worker whose fence had an unknown outcome, or that failed later, could not take over again
 until the next election, and PostgreSQL has no term at all. Now a worker reads the head, then asks a quorum, then creates the next slot. A deposed leader fails the quorum check.
-One that passed it and then stalled read a head from before its successor, so it either loses the slot or is fenced in turn. The source checks the head's identity and hash before all this,
+One that passed it and then stalled read a head from before its successor, so it either loses the slot or is fenced in turn. The source checks the head's identity and hash before the create,
 so a wrong database cannot fence the right one.
 
 ## When query nodes serve a batch

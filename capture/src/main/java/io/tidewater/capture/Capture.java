@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>reads the head of the metalog;
- *   <li>has the source resume there, which a source with another history refuses before it can fence the right one;
  *   <li>asks a quorum whether it still leads, so that no successor can have written the head that it read;
+ *   <li>has the source resume there, which a source with another history refuses before it can fence the right one.
+ *       A deposed leader must not get this far: it would take its successor's commits for signs of an old disk;
  *   <li>creates the next entry under the next epoch. If another writer gets that slot, it starts again.
  * </ol>
  */
@@ -122,11 +123,11 @@ public final class Capture {
         MetalogEntry fence = head.map(entry -> MetalogEntry.decode(entry.payload()))
                 .orElse(MetalogEntry.EMPTY)
                 .repeated();
-        source.resume(fence.cursor());
         if (!source.stillLeads()) {
             waitFor(NO_QUORUM);
             return;
         }
+        source.resume(fence.cursor());
         Optional<ChainWriter> writer =
                 metalog.takeOver(head, head.map(Entry::epoch).orElse(0L) + 1, fence.encode());
         if (writer.isPresent()) {

@@ -155,6 +155,19 @@ class CaptureTest {
     }
 
     @Test
+    void aDeposedLeaderDoesNotJudgeItsHistoryByItsSuccessorsEntries() {
+        createTable(source);
+        run(capture, Duration.ofSeconds(1));
+        ScriptedSource deposed = new ScriptedSource(environment, "a history that the metalog has left behind");
+        deposed.leads = false;
+        Capture stale = capture(store, deposed);
+
+        run(stale, Duration.ofSeconds(2));
+
+        assertThat(stale.report().problems()).containsExactly(Capture.NO_QUORUM);
+    }
+
+    @Test
     void onlyAQuorumLetsAnIdleSourceClaimToBeFresh() {
         createTable(source);
         run(capture, Duration.ofSeconds(10));

@@ -25,6 +25,15 @@ public final class Nemesis {
     /** A process that was just launched takes a moment to be known by its command line. */
     private static final Duration UNTIL_VISIBLE = Duration.ofMillis(500);
 
+    /** The faults to draw from, and the nodes that a fault of one node may hit. */
+    public record Menu(List<Fault> faults, List<NodeSpec> nodes) {
+        public Menu {
+            if (nodes.isEmpty()) {
+                throw new UserError("The cluster has no node of the roles that should fail.");
+            }
+        }
+    }
+
     private final Testbed testbed;
     private final Exercise exercise;
     private final Recorder recorder;
@@ -40,13 +49,13 @@ public final class Nemesis {
     }
 
     /** Stops after that many faults, when time is up, or at the first round from which the cluster does not recover. */
-    public void play(long seed, List<Fault> faults, int count, BooleanSupplier timeIsUp) {
+    public void play(long seed, Menu menu, int count, BooleanSupplier timeIsUp) {
         var seeds = new SplittableRandom(seed);
         for (int played = 0; played < count && !timeIsUp.getAsBoolean(); ) {
-            Round round = Round.draw(seeds.nextLong(), faults, count - played, testbed.config(), leaders());
+            Round round = Round.draw(seeds.nextLong(), menu, count - played, testbed.config(), leaders());
             if (round.strikes().isEmpty()) {
                 throw new UserError(
-                        "This cluster has too few nodes to survive any of the faults %s.".formatted(faults));
+                        "This cluster has too few nodes to survive any of the faults %s.".formatted(menu.faults()));
             }
             played += round.strikes().size();
             backUpFor(round, seeds.nextBoolean());

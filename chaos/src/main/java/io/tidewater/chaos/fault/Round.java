@@ -26,17 +26,17 @@ record Round(Moment moment, List<Strike> strikes) {
     record Strike(Fault fault, List<NodeSpec> nodes, Duration delay, Duration length, long seed) {}
 
     /** The same seed draws the same faults. Half of them go for a role's leader, who may differ from run to run. */
-    static Round draw(long seed, List<Fault> faults, int most, ClusterConfig config, Set<String> leaders) {
+    static Round draw(long seed, Nemesis.Menu menu, int most, ClusterConfig config, Set<String> leaders) {
         var random = new SplittableRandom(seed);
         Moment moment = Moment.values()[random.nextInt(Moment.values().length)];
         List<Strike> strikes = new ArrayList<>();
         for (int wanted = Math.min(most, random.nextInt(1, MAX_STRIKES + 1)), tries = 0;
                 strikes.size() < wanted && tries < 50;
                 tries++) {
-            Fault fault = faults.get(random.nextInt(faults.size()));
+            Fault fault = menu.faults().get(random.nextInt(menu.faults().size()));
             var strike = new Strike(
                     fault,
-                    victims(fault, config, leaders, random),
+                    victims(fault, menu.nodes(), config, leaders, random),
                     Duration.ofMillis(random.nextInt(strikes.isEmpty() ? 50 : 3000)),
                     Duration.ofMillis(
                             random.nextInt(10) == 0 ? random.nextInt(10_000, 30_000) : random.nextInt(500, 8000)),
@@ -49,8 +49,8 @@ record Round(Moment moment, List<Strike> strikes) {
     }
 
     private static List<NodeSpec> victims(
-            Fault fault, ClusterConfig config, Set<String> leaders, RandomGenerator random) {
-        NodeSpec any = config.nodes().get(random.nextInt(config.nodes().size()));
+            Fault fault, List<NodeSpec> nodes, ClusterConfig config, Set<String> leaders, RandomGenerator random) {
+        NodeSpec any = nodes.get(random.nextInt(nodes.size()));
         boolean leader = random.nextBoolean();
         return switch (fault) {
             case KILL_ALL, POWER_LOSS_ALL -> config.nodes();

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ConfigFile;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.chaos.check.Report;
@@ -84,6 +85,13 @@ public final class ChaosCommand implements Callable<Integer> {
             split = ",",
             description = "Any of ${COMPLETION-CANDIDATES} (default: all that this run has the means for).")
     List<Fault> kinds = new ArrayList<>();
+
+    @Option(
+            names = "--fail",
+            paramLabel = "ROLE",
+            split = ",",
+            description = "The roles that faults of one node hit (default: all).")
+    List<Role> roles = List.of(Role.values());
 
     @Option(names = "--duration", description = "Starts no fault after this long. With --config, how long to record.")
     @Nullable
@@ -187,7 +195,11 @@ public final class ChaosCommand implements Callable<Integer> {
                 crashPostgres == null || startPostgres == null
                         ? Optional.empty()
                         : Optional.of(new Testbed.Postgres(crashPostgres, startPostgres)));
-        List<Fault> faults = testbed.choose(kinds, System.out);
+        var menu = new Nemesis.Menu(
+                testbed.choose(kinds, System.out),
+                cluster.config().nodes().stream()
+                        .filter(node -> roles.contains(node.role()))
+                        .toList());
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::killAll));
         System.out.printf(
                 "Seed %d. Starting %d nodes in %s.%n",
@@ -197,11 +209,7 @@ public final class ChaosCommand implements Callable<Integer> {
             Exercise exercise = Exercise.start(ChaosCluster.endpoints(cluster.config()), recorder, load(), true);
             long begun = System.nanoTime();
             new Nemesis(testbed, exercise, recorder, System.out)
-                    .play(
-                            seed,
-                            faults,
-                            count,
-                            () -> duration != null && System.nanoTime() - begun > duration.toNanos());
+                    .play(seed, menu, count, () -> duration != null && System.nanoTime() - begun > duration.toNanos());
             exercise.finish();
         }
         cluster.killAll();
