@@ -11,6 +11,18 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-pgwire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-query</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-capture</artifactId>
     </dependency>
     <dependency>

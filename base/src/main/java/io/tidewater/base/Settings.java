@@ -24,6 +24,23 @@ public final class Settings {
     // PostgreSQL
     public static final Setting<String> SOURCE_URL =
             text("source.url", "", "The PostgreSQL database to mirror. Empty means the built-in source.");
+    public static final Setting<String> SOURCE_TABLES =
+            text("source.tables", "*", "PostgreSQL: the tables to mirror, as a list such as `orders,sales.*`.");
+    public static final Setting<String> SOURCE_EXCLUDE_TABLES =
+            text("source.exclude_tables", "", "PostgreSQL: tables to leave out.");
+    public static final Setting<String> SOURCE_EXCLUDE_COLUMNS = text(
+            "source.exclude_columns",
+            "",
+            "PostgreSQL: columns to leave out, as a list such as `users.password,*.secret_*`.");
+    public static final Setting<String> SOURCE_GUARD = choice(
+            "source.guard",
+            "PostgreSQL: `on` makes it refuse writes to mirrored tables past `source.max_backlog`.",
+            "off",
+            "on");
+    public static final Setting<Long> SOURCE_COPY_WORKERS =
+            count("source.copy_workers", "4", "PostgreSQL: connections that copy a table at once.");
+    public static final Setting<Long> SOURCE_COPY_RATE =
+            count("source.copy_rate", "100000000", "PostgreSQL: the most rows that a copy reads each second.");
 
     // Capture
     public static final Setting<Duration> CAPTURE_INTERVAL =

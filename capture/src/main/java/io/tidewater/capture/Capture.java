@@ -87,6 +87,9 @@ public final class Capture {
         } catch (CancellationException e) {
             stop();
             throw e;
+        } catch (ResumeRequest e) {
+            LOG.info("Resuming from the metalog: {}", e.getMessage());
+            stop();
         } catch (RuntimeException e) {
             failed(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
         }

@@ -10,6 +10,7 @@ import io.tidewater.cli.command.DownCommand;
 import io.tidewater.cli.command.EnvCommand;
 import io.tidewater.cli.command.NodeCommand;
 import io.tidewater.cli.command.PauseCommand;
+import io.tidewater.cli.command.PostgresCommand;
 import io.tidewater.cli.command.ResumeCommand;
 import io.tidewater.cli.command.StartCommand;
 import io.tidewater.cli.command.StatusCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             EnvCommand.class,
             StoreCommand.class,
+            PostgresCommand.class,
             CertificateCommand.class,
             BenchCommand.class,
             ChaosCommand.class,

@@ -66,6 +66,9 @@ public final class LocalCluster {
             config.nodes().forEach(Ports::requireFree);
             Preflight.check(config);
             ConfigFile.write(dir.resolve(CONFIG_FILE), config);
+            if (PostgresMirror.isUsedBy(config)) {
+                PostgresMirror.install(config); // Only now, since uninstalling needs the file.
+            }
             return new LocalCluster(dir);
         }
         LocalCluster cluster = new LocalCluster(dir);

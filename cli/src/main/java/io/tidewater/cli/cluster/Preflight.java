@@ -22,5 +22,8 @@ final class Preflight {
                 }
             }
         }
+        if (PostgresMirror.isUsedBy(config)) {
+            PostgresMirror.check(config);
+        }
     }
 }

@@ -4,7 +4,10 @@ import com.google.common.collect.Sets;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.postgres.PostgresCaptureNode;
+import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.query.snapshot.ExactReader;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.source.SourceSnapshot;
@@ -59,19 +62,37 @@ public final class Verifier {
     public static Result verify(ClusterConfig config) throws SQLException {
         try (S3ObjectStore store = S3ObjectStore.open(config)) {
             var reader = new ExactReader(Environment.SYSTEM, store, config.id(), CACHE_BYTES);
+            if (PostgresMirror.isUsedBy(config)) {
+                return verifyPostgres(config, store, reader);
+            }
             try (Connection connection = DriverManager.getConnection(new Addresses(config).sourceJdbcUrl());
                     SourceSnapshot source = SourceSnapshot.take(connection)) {
-                var mirrored = new FutureTask<>(() -> mirrorDigests(reader, source.position()));
+                var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshotAt(reader, source.position())));
                 Thread.ofPlatform().daemon().start(mirrored);
                 return compare(source.position(), source.digests(), join(mirrored));
             }
         }
     }
 
-    private static Map<String, RowDigest> mirrorDigests(ExactReader reader, long position) {
-        Snapshot snapshot = reader.at(position, CAPTURE_PATIENCE)
+    private static Result verifyPostgres(ClusterConfig config, ObjectStore store, ExactReader reader) {
+        try (SourceDigests source = SourceDigests.take(config)) {
+            long position = PostgresCaptureNode.positionOf(source.endOfLog(), config, store);
+            Snapshot snapshot = snapshotAt(reader, position);
+            var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshot));
+            Thread.ofPlatform().daemon().start(mirrored);
+            Map<String, RowDigest> digests = source.compute(snapshot.tables()).entrySet().stream()
+                    .collect(Collectors.toMap(table -> name(table.getKey()), Map.Entry::getValue));
+            return compare(position, digests, join(mirrored));
+        }
+    }
+
+    private static Snapshot snapshotAt(ExactReader reader, long position) {
+        return reader.at(position, CAPTURE_PATIENCE)
                 .orElseThrow(() -> new UserError(
                         "The mirror has not reached position %d. `tidewater status` says why.".formatted(position)));
+    }
+
+    private static Map<String, RowDigest> mirrorDigests(ExactReader reader, Snapshot snapshot) {
         return snapshot.tables().stream()
                 .collect(Collectors.toMap(Verifier::name, table -> reader.digest(snapshot, table)));
     }

@@ -1,6 +1,7 @@
 package io.tidewater.cli.command;
 
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.PostgresMirror;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -13,5 +14,8 @@ public final class DownCommand implements Runnable {
     public void run() {
         LocalCluster cluster = folder.open();
         System.out.printf("Stopped %d nodes. Their data stays in %s.%n", cluster.down(), cluster.dir());
+        if (PostgresMirror.isUsedBy(cluster.config())) {
+            System.out.println(PostgresMirror.slotWarning(cluster.config()));
+        }
     }
 }

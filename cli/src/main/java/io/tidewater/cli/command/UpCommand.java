@@ -2,6 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.PostgresMirror;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -20,6 +21,9 @@ public final class UpCommand implements Runnable {
     public void run() {
         LocalCluster cluster = LocalCluster.prepare(folder.dir, shape.plan());
         cluster.up();
+        if (PostgresMirror.isUsedBy(cluster.config())) {
+            PostgresMirror.awaitFirstCopy(cluster);
+        }
         System.out.printf("All %d nodes serve.%n%s", cluster.config().nodes().size(), howToConnect(cluster));
     }
 

@@ -4,9 +4,9 @@ import io.tidewater.apply.ApplyNode;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Tls;
-import io.tidewater.base.UserError;
 import io.tidewater.catalog.CatalogServer;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.query.QueryNode;
 import io.tidewater.source.SourceNode;
 import io.tidewater.store.StoreNode;
@@ -19,7 +19,7 @@ final class Roles {
         return switch (context.self().role()) {
             case STORE -> StoreNode.start(context);
             case SOURCE -> SourceNode.start(context, store);
-            case CAPTURE -> throw new UserError("This build has no capture.");
+            case CAPTURE -> PostgresCaptureNode.start(context, store);
             case APPLY -> ApplyNode.start(context, store);
             case QUERY -> {
                 CatalogServer.start(

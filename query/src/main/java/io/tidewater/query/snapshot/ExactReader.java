@@ -87,7 +87,7 @@ public final class ExactReader {
 
     /** Of all rows and columns of one of the snapshot's tables. */
     public RowDigest digest(Snapshot snapshot, TableSchema table) {
-        List<Integer> columns = table.columns().stream().map(Column::id).toList();
+        List<Integer> columns = table.sourceColumns().stream().map(Column::id).toList();
         Scan.Pass pass = snapshot.scan(List.of(ScanRequest.of(table.id(), columns, Filter.TRUE)), Cancellation.NONE)
                 .getFirst()
                 .open();

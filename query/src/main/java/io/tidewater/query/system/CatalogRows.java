@@ -110,7 +110,7 @@ public final class CatalogRows {
     }
 
     private List<TableSchema> keyed() {
-        return tables.stream().filter(table -> !table.keyColumnIds().isEmpty()).toList();
+        return tables.stream().filter(table -> !table.hasRowId()).toList();
     }
 
     private List<Entry> entries() {
@@ -123,10 +123,10 @@ public final class CatalogRows {
                     FIRST_SYSTEM_OID + entries.size(), relation.schema(), relation.name(), 'v', false, columns));
         }
         for (TableSchema table : tables) {
-            boolean keyed = !table.keyColumnIds().isEmpty();
+            boolean keyed = !table.hasRowId();
             String schema = table.namespace();
             entries.add(new Entry(
-                    Part.TABLE.oid(table), schema, table.name(), 'r', keyed, attributes(table.columns(), true)));
+                    Part.TABLE.oid(table), schema, table.name(), 'r', keyed, attributes(table.sourceColumns(), true)));
             var feed = new Mirrored(table, true);
             if (namespace.contains(feed)) {
                 entries.add(new Entry(

@@ -16,7 +16,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
     }
 
     List<Column> columns() {
-        return feed ? ChangeColumns.of(schema) : schema.columns();
+        return feed ? ChangeColumns.of(schema) : schema.sourceColumns();
     }
 
     Relation.Table relation() {
@@ -26,6 +26,6 @@ public record Mirrored(TableSchema schema, boolean feed) {
                 columns().stream()
                         .map(column -> new Relation.Attribute(column.id(), column.name(), SqlType.of(column.type())))
                         .toList(),
-                feed ? List.of() : schema.keyColumnIds());
+                feed || schema.hasRowId() ? List.of() : schema.keyColumnIds());
     }
 }

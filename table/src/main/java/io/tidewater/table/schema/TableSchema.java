@@ -13,6 +13,10 @@ import java.util.Optional;
  */
 public record TableSchema(
         int id, int version, String namespace, String name, List<Column> columns, List<Integer> keyColumnIds) {
+    /** The key that capture adds, as the last column, to a table that has none. Only the change feed shows it. */
+    public static final Column ROW_ID =
+            new Column(2_000_000_000, "_row_id", ColumnType.of(ColumnType.Kind.BIGINT), false);
+
     public TableSchema {
         columns = List.copyOf(columns);
         keyColumnIds = List.copyOf(keyColumnIds);
@@ -32,6 +36,15 @@ public record TableSchema(
         return columns.stream()
                 .filter(column -> column.name().equals(columnName))
                 .findFirst();
+    }
+
+    public boolean hasRowId() {
+        return keyColumnIds.size() == 1 && keyColumnIds.getFirst() == ROW_ID.id();
+    }
+
+    /** The columns that the table has in the source. */
+    public List<Column> sourceColumns() {
+        return hasRowId() ? columns.subList(0, columns.size() - 1) : columns;
     }
 
     public List<Column> keyColumns() {

@@ -1,0 +1,70 @@
+package io.tidewater.cli.cluster;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Readiness;
+import java.time.Duration;
+import java.util.List;
+
+/** What the commands do beyond the usual when a cluster mirrors a real PostgreSQL. */
+public final class PostgresMirror {
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private PostgresMirror() {}
+
+    public static boolean isUsedBy(ClusterConfig config) {
+        return !config.get(Settings.SOURCE_URL).isEmpty();
+    }
+
+    /** Prints what mirroring does to the database, or throws with what is missing there. */
+    public static void check(ClusterConfig config) {
+        List<String> plan = Readiness.check(config);
+        System.out.printf("In %s, Tidewater:%n", Database.of(config));
+        plan.forEach(line -> System.out.println("  - " + line));
+    }
+
+    public static void install(ClusterConfig config) {
+        try (Link link = Database.of(config).connect()) {
+            Installation.install(link, config);
+        }
+    }
+
+    /** Returns false if there was nothing to remove. */
+    public static boolean uninstall(LocalCluster cluster) {
+        cluster.config().nodes(Role.CAPTURE).forEach(node -> cluster.stop(node.name()));
+        try (Link link = Database.of(cluster.config()).connect()) {
+            return Installation.uninstall(link, table -> System.err.println("Waiting for a lock on " + table + "."));
+        }
+    }
+
+    /** Capture serves once the first copy is in the store. This waits until query nodes show it too. */
+    public static void awaitFirstCopy(LocalCluster cluster) {
+        double copied = gauge(cluster, Role.CAPTURE, Gauges.CAPTURED_POSITION);
+        while (gauge(cluster, Role.QUERY, Gauges.LIVE_POSITION) < copied) {
+            Environment.SYSTEM.sleep(POLL);
+        }
+    }
+
+    public static String slotWarning(ClusterConfig config) {
+        Database database = Database.of(config);
+        return "The replication slot %s keeps holding log in %s until the next `up`. `tidewater postgres uninstall` removes it."
+                .formatted(database.name(), database);
+    }
+
+    /** The least value among the nodes of a role that answer. */
+    private static double gauge(LocalCluster cluster, Role role, String name) {
+        return cluster.status().nodes().stream()
+                .filter(node -> node.role() == role && node.serving())
+                .mapToDouble(node -> node.gauges().getOrDefault(name, 0).doubleValue())
+                .min()
+                .orElseThrow(() ->
+                        new UserError("No %s node serves any more. `tidewater status` says why.".formatted(role)));
+    }
+}

@@ -1,0 +1,61 @@
+package io.tidewater.cli.command;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.PostgresMirror;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "postgres",
+        description = "Checks a PostgreSQL database, or sets up or removes what Tidewater keeps in it.",
+        footer = {
+            "%nExamples:",
+            "  tidewater postgres check postgresql://me@localhost/shop",
+            "  tidewater postgres uninstall"
+        })
+public final class PostgresCommand {
+    @Command(description = "Says what is missing, or what `up --source` would create and alter. Changes nothing.")
+    void check(
+            @Parameters(paramLabel = "URL") String url,
+            @Option(names = "--set", paramLabel = "KEY=VALUE", description = "As for `up`.") @Nullable
+                    Map<String, String> given) {
+        Map<String, String> settings = new HashMap<>(given == null ? Map.of() : given);
+        settings.put(Settings.SOURCE_URL.name(), url);
+        PostgresMirror.check(ClusterConfig.generate(List.of(), settings));
+    }
+
+    @Command(
+            description = "Sets the database up again, as after `uninstall` or a restore from before the mirror began.")
+    void install(@Mixin DirOption folder) {
+        ClusterConfig config = open(folder).config();
+        PostgresMirror.check(config);
+        PostgresMirror.install(config);
+    }
+
+    @Command(
+            description =
+                    "Stops capture, and removes the slot and all else that was installed. The mirror stays readable.")
+    void uninstall(@Mixin DirOption folder) {
+        System.out.println(
+                PostgresMirror.uninstall(open(folder))
+                        ? "Removed the slot, publication, triggers and schema, and restored the tables' replica identities."
+                        : "The database holds nothing of this mirror.");
+    }
+
+    private static LocalCluster open(DirOption folder) {
+        LocalCluster cluster = folder.open();
+        if (!PostgresMirror.isUsedBy(cluster.config())) {
+            throw new UserError("The cluster in %s uses the built-in source.".formatted(cluster.dir()));
+        }
+        return cluster;
+    }
+}

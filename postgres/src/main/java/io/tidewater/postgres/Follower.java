@@ -1,0 +1,243 @@
+package io.tidewater.postgres;
+
+import io.tidewater.base.Json;
+import io.tidewater.base.NodeContext;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.pgwire.codec.DateTimes;
+import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.stream.ChangeDecoder;
+import io.tidewater.postgres.stream.Message;
+import io.tidewater.postgres.stream.SlotStream;
+import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.Notice;
+import io.tidewater.postgres.tables.Outlet;
+import io.tidewater.postgres.tables.ValueDecoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Follows the log from one resume to the next failure, on capture's thread. It starts in one of the first two stages:
+ *
+ * <ol>
+ *   <li>REPLAYING reads up to the last published commit, which must be there unchanged.
+ *   <li>REBUILDING follows a lost slot or history. Nothing is committed until every table has been copied, so the mirror
+ *       serves its old position until the new one is published whole.
+ *   <li>FOLLOWING passes on each commit.
+ * </ol>
+ */
+final class Follower implements AutoCloseable {
+    private static final int BYTES_PER_READ = 2 << 20;
+    private static final Duration COPY_PATIENCE = Duration.ofMillis(1);
+
+    private enum Stage {
+        REPLAYING,
+        REBUILDING,
+        FOLLOWING
+    }
+
+    private final Start start;
+    private final Lessons lessons;
+    private final CatalogStore catalogs;
+    private final Database database;
+    private final Outlet outlet;
+    private final Catalog catalog;
+    private final Housekeeper housekeeper;
+    private final Copier copier;
+    private final ChangeDecoder changes;
+    private final SlotStream stream;
+
+    private final Message message = new Message();
+    private volatile Stage stage;
+    private final LongAdder commits = new LongAdder();
+    private long lastCommit;
+    private String catalogKey;
+    private long savedRevision;
+    private boolean listed;
+    private boolean complete;
+
+    Follower(NodeContext context, Start start, Lessons lessons, CatalogStore catalogs, Outlet outlet) {
+        Optional<Bookmark> continued = start.continued();
+        this.start = start;
+        this.lessons = lessons;
+        this.catalogs = catalogs;
+        this.outlet = outlet;
+        this.database = Database.of(context.config());
+        this.catalog = new Catalog(
+                start.catalog(), continued.map(Bookmark::copiedThrough).orElse(0), outlet);
+        this.housekeeper = new Housekeeper(database);
+        this.copier = new Copier(context, catalog, outlet, housekeeper);
+        this.changes = new ChangeDecoder(catalog, outlet, copier, housekeeper::announce);
+        this.lastCommit = start.from();
+        this.catalogKey = continued.map(Bookmark::catalog).orElse("");
+        this.savedRevision = continued.isPresent() ? catalog.revision() : -1;
+        this.complete = continued.filter(Bookmark::complete).isPresent();
+        this.stage = continued.isPresent()
+                ? Stage.REPLAYING
+                : start.recovery().isPresent() ? Stage.REBUILDING : Stage.FOLLOWING;
+        boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
+        this.stream = SlotStream.open(database, start.from(), binary);
+    }
+
+    /** Called once. If it fails, this follower must still be closed. */
+    void begin() {
+        if (stage == Stage.REBUILDING) {
+            catalog.dropAll();
+        }
+        start.continued().flatMap(Bookmark::copy).ifPresent(copier::resume);
+        housekeeper.start(catalog.stored().tables().stream()
+                .map(table -> table.source().oid())
+                .toList());
+    }
+
+    void read(Duration patience) {
+        housekeeper.check();
+        Copier.Outcome copied = stage == Stage.REPLAYING ? Copier.Outcome.IDLE : copier.step(lastCommit);
+        if (copied == Copier.Outcome.STREAM_MUST_WAIT) {
+            return;
+        }
+        Duration wait = copied == Copier.Outcome.WORKED
+                ? Duration.ZERO
+                : copier.progress().isPresent() ? COPY_PATIENCE : patience;
+        long bytes = 0;
+        for (List<byte[]> run = stream.poll(wait);
+                !run.isEmpty();
+                run = bytes < BYTES_PER_READ ? stream.poll(Duration.ZERO) : List.of()) {
+            for (byte[] received : run) {
+                take(message.of(received, SlotStream.PAYLOAD_OFFSET));
+                bytes += received.length;
+            }
+        }
+    }
+
+    private void take(Message next) {
+        char type = next.readByte();
+        switch (type) {
+            case 'B' -> {
+                long startOfCommit = next.readLong();
+                next.readLong(); // The time, which the commit repeats.
+                changes.begin(next.readInt(), startOfCommit, stage == Stage.REPLAYING);
+            }
+            case 'C' -> {
+                next.skip(1 + Long.BYTES); // Flags, and the start of the commit.
+                commit(next.readLong(), next.readLong() + DateTimes.EPOCH_2000_MICROS);
+            }
+            case 'I', 'U', 'D' -> row(type, next);
+            case 'T' -> changes.truncate(next);
+            case 'R' -> changes.relation(next);
+            case 'M' -> {
+                boolean transactional = next.readByte() != 0;
+                next.readLong(); // Its place in the log.
+                if (transactional
+                        && stage != Stage.REPLAYING
+                        && next.readString().equals(database.messagePrefix())) {
+                    notice(Json.parse(next.readSized(), Notice.class));
+                }
+            }
+            case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
+            default -> throw new IllegalStateException("PostgreSQL sent a message of the unknown type " + type);
+        }
+    }
+
+    private void row(char type, Message event) {
+        try {
+            changes.row(type, event);
+        } catch (ValueDecoder.TextNeeded e) {
+            lessons.needsText = true;
+            throw new ResumeRequest("the stream switches to text, since " + e.getMessage());
+        }
+    }
+
+    private void notice(Notice notice) {
+        switch (notice) {
+            case Notice.Described described -> catalog.describe(described);
+            case Notice.Rewritten(long oid) -> catalog.rowsChanged(oid, "DDL rewrote its rows");
+            case Notice.Dropped(long oid) -> catalog.dropped(oid);
+            case Notice.Listed _ -> listed = true;
+            case Notice.Tick _ -> {}
+        }
+    }
+
+    private void commit(long end, long timeMicros) {
+        long previous = lastCommit;
+        lastCommit = end;
+        if (stage == Stage.REPLAYING) {
+            checkAgainstPublished(end, timeMicros);
+            return;
+        }
+        copier.atCommit(end);
+        complete |= listed && catalog.pending().isEmpty();
+        if (stage == Stage.REBUILDING && !complete) {
+            return;
+        }
+        stage = Stage.FOLLOWING;
+        long position = end + start.positionShift();
+        if (savedRevision != catalog.revision()) {
+            catalogKey = catalogs.save(position, catalog.stored());
+            savedRevision = catalog.revision();
+        }
+        var bookmark = new Bookmark(
+                start.history(),
+                start.positionShift(),
+                previous,
+                end,
+                timeMicros,
+                catalogKey,
+                catalog.copiedThrough(),
+                copier.progress(),
+                outlet.nextRowId(),
+                complete);
+        outlet.commit(position, timeMicros, () -> bookmark.toCursor(start.identity()));
+        commits.increment();
+    }
+
+    private void checkAgainstPublished(long end, long timeMicros) {
+        Bookmark published = start.published().orElseThrow();
+        if (end == published.commit() && timeMicros == published.commitTime()) {
+            stage = Stage.FOLLOWING;
+        } else if (end >= published.commit()) {
+            lessons.lostHistory = OptionalLong.of(published.history());
+            throw new ResumeRequest("the database's log does not hold the last published commit");
+        }
+    }
+
+    /** Any thread may call it. */
+    void published(Bookmark bookmark) {
+        if (bookmark.history() == start.history() && stage == Stage.FOLLOWING) {
+            stream.confirm(bookmark.restartPoint());
+        }
+    }
+
+    /** Any thread may ask. */
+    Progress progress() {
+        return new Progress(
+                start.recovery().filter(_ -> stage == Stage.REBUILDING),
+                copier.status(),
+                housekeeper.lockWait(),
+                housekeeper.health(),
+                start.positionShift(),
+                commits.sum(),
+                copier.copiedRows());
+    }
+
+    record Progress(
+            Optional<String> recovery,
+            Optional<String> copy,
+            Optional<String> lockWait,
+            Optional<Housekeeper.Health> health,
+            long positionShift,
+            long commits,
+            long copiedRows) {}
+
+    @Override
+    public void close() {
+        try (stream;
+                housekeeper) {
+            copier.close();
+        }
+    }
+}

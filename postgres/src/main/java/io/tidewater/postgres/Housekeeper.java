@@ -1,0 +1,141 @@
+package io.tidewater.postgres;
+
+import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Slot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes to the database on capture's behalf, and watches the slot. Its ticks are commits like any other: they move the
+ * slot while the mirrored tables are idle, prove how fresh the mirror is, and give copied rows a position.
+ */
+final class Housekeeper implements Copier.Requests, AutoCloseable {
+    private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+    /** What the database last said. */
+    record Health(long endOfLog, Slot slot, boolean triggersEnabled) {}
+
+    private final Database database;
+    private final Semaphore tickWanted = new Semaphore(0);
+    private final Semaphore announcementWanted = new Semaphore(0);
+    private final Set<Long> unannounced = ConcurrentHashMap.newKeySet();
+    private final List<Thread> threads = new ArrayList<>();
+    private final Set<Link> links = ConcurrentHashMap.newKeySet();
+    private volatile Optional<Health> health = Optional.empty();
+    private volatile Optional<String> lockWait = Optional.empty();
+    private volatile @Nullable RuntimeException failure;
+
+    Housekeeper(Database database) {
+        this.database = database;
+    }
+
+    /** Starts ticking, and announces every table of the database as well as those that the mirror knows. */
+    void start(Collection<Long> knownTables) {
+        background("postgres-tick", this::keepTicking);
+        background("postgres-announce", () -> keepAnnouncing(knownTables));
+    }
+
+    @Override
+    public void tick() {
+        tickWanted.release();
+    }
+
+    @Override
+    public void announce(long tableOid) {
+        unannounced.add(tableOid);
+        announcementWanted.release();
+    }
+
+    Optional<Health> health() {
+        return health;
+    }
+
+    /** The table that cannot be prepared because others keep it locked. */
+    Optional<String> lockWait() {
+        return lockWait;
+    }
+
+    void check() {
+        RuntimeException failed = failure;
+        if (failed != null) {
+            throw failed;
+        }
+    }
+
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private void keepTicking() throws InterruptedException {
+        try (Link link = connect()) {
+            while (true) {
+                link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
+                boolean triggersEnabled = link.test(
+                        "SELECT count(*) = 3 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'");
+                long endOfLog = Slot.endOfLog(link);
+                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, triggersEnabled));
+                if (tickWanted.tryAcquire(TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+                    tickWanted.drainPermits();
+                }
+            }
+        }
+    }
+
+    private void keepAnnouncing(Collection<Long> knownTables) throws InterruptedException {
+        unannounced.addAll(knownTables);
+        for (boolean all = true; ; all = false) {
+            Set<Long> tables = new TreeSet<>(unannounced);
+            unannounced.removeAll(tables);
+            Link link = connect();
+            try (link) {
+                tables.addAll(all ? Installation.tables(link) : List.of());
+                Installation.announce(link, tables, all, table -> lockWait = Optional.of(table));
+            }
+            links.remove(link);
+            lockWait = Optional.empty();
+            announcementWanted.acquire();
+            announcementWanted.drainPermits();
+        }
+    }
+
+    private Link connect() throws InterruptedException {
+        Link link = database.connect();
+        links.add(link);
+        if (Thread.interrupted()) {
+            link.close();
+            throw new InterruptedException();
+        }
+        return link;
+    }
+
+    private void background(String name, Task task) {
+        threads.add(Thread.ofPlatform().daemon().name(name).start(() -> {
+            try {
+                task.run();
+            } catch (InterruptedException | CancellationException _) {
+                // Closed.
+            } catch (RuntimeException e) {
+                failure = e;
+            }
+        }));
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+        links.forEach(Link::close);
+    }
+}

@@ -1,0 +1,17 @@
+package io.tidewater.postgres;
+
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** What a {@link Follower} found out too late to act on, for the one that reads the same log after it. */
+final class Lessons {
+    /** Tables without a key from which rows are deleted. */
+    final Set<Long> indexedTables = new HashSet<>();
+
+    /** Some table has a type that the mirror cannot read in binary. */
+    boolean needsText;
+
+    /** The history whose last published commit is not in the database's log. */
+    OptionalLong lostHistory = OptionalLong.empty();
+}

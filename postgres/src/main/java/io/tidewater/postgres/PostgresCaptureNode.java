@@ -1,0 +1,123 @@
+package io.tidewater.postgres;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.capture.CaptureWorker;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs capture beside a real PostgreSQL. Its disk is only a cache: all its state is in the metalog. */
+public final class PostgresCaptureNode implements Node {
+    /** Of the bound on retained log, the share at which the operator is warned. */
+    private static final double WARNING_SHARE = 0.75;
+
+    private final NodeContext context;
+    private final PostgresSource source;
+    private final CaptureWorker capture;
+
+    private PostgresCaptureNode(NodeContext context, ObjectStore store) {
+        this.context = context;
+        this.source = new PostgresSource(context, store);
+        this.capture = CaptureWorker.start(context, store, source);
+    }
+
+    public static Node start(NodeContext context, ObjectStore store) {
+        try {
+            Files.createDirectories(context.self().dataDir());
+        } catch (IOException e) {
+            throw new UserError(
+                    "Cannot use the folder %s: %s".formatted(context.self().dataDir(), e.getMessage()), e);
+        }
+        return new PostgresCaptureNode(context, store);
+    }
+
+    /** The mirror's position for a place in PostgreSQL's log. The two are equal unless the log has ever gone back. */
+    public static long positionOf(long placeInLog, ClusterConfig config, ObjectStore store) {
+        return placeInLog
+                + Metalog.chain(store, Environment.SYSTEM, config.id())
+                        .head()
+                        .flatMap(entry -> MetalogEntry.decode(entry.payload()).cursor())
+                        .map(cursor -> Bookmark.of(cursor).positionShift())
+                        .orElse(0L);
+    }
+
+    @Override
+    public NodeReport report() {
+        NodeReport captured = capture.report();
+        List<String> problems = new ArrayList<>(captured.problems());
+        Map<String, Number> gauges = new TreeMap<>(captured.gauges());
+        if (source.isCreatingSlot()) {
+            problems.add("Creating the replication slot, which waits for PostgreSQL's open transactions to end.");
+        }
+        if (source.isThrottled()) {
+            problems.add("Capture is waiting, because apply is more than source.max_pending_rows behind.");
+        }
+        source.progress().ifPresent(progress -> {
+            progress.recovery()
+                    .ifPresent(reason -> problems.add(
+                            "Copying every table again, because %s. The mirror serves its last position until that is done."
+                                    .formatted(reason)));
+            progress.lockWait()
+                    .ifPresent(table -> problems.add(
+                            "Waiting for a lock on %s, which another transaction holds.".formatted(table)));
+            progress.copy().ifPresent(problems::add);
+            gauges.put(Gauges.COMMITS, progress.commits());
+            gauges.put("copied_rows_total", progress.copiedRows());
+            progress.health().ifPresent(health -> {
+                long backlog = Math.max(0, health.endOfLog() - health.slot().confirmed());
+                long captureEnd =
+                        gauges.getOrDefault(Gauges.CAPTURED_POSITION, 0).longValue();
+                gauges.put(Gauges.SOURCE_POSITION, Math.max(health.endOfLog() + progress.positionShift(), captureEnd));
+                gauges.put(Gauges.SOURCE_BACKLOG_BYTES, backlog);
+                problems.addAll(warnings(health, backlog));
+            });
+        });
+        return new NodeReport(captured.serving() && source.isComplete(), captured.leader(), problems, gauges);
+    }
+
+    private List<String> warnings(Housekeeper.Health health, long backlog) {
+        List<String> warnings = new ArrayList<>();
+        long bound = Installation.maxBacklog(context.config());
+        if (backlog > WARNING_SHARE * bound) {
+            warnings.add("PostgreSQL holds %d MB of log for the mirror, and source.max_backlog is %d MB. %s"
+                    .formatted(
+                            backlog >> 20,
+                            bound >> 20,
+                            context.get(Settings.SOURCE_GUARD).equals("on")
+                                    ? "Past that, writes to mirrored tables are refused."
+                                    : "Without source.guard=on it will go on growing."));
+        }
+        long headroom = health.slot().bytesUntilLost().orElse(Long.MAX_VALUE);
+        if (backlog > WARNING_SHARE * ((double) backlog + headroom)) {
+            warnings.add(
+                    "After %d MB more of log, max_slot_wal_keep_size makes PostgreSQL give up the slot, and every table is copied again."
+                            .formatted(Math.max(0, headroom) >> 20));
+        }
+        if (!health.triggersEnabled()) {
+            warnings.add(
+                    "Tidewater's event triggers are disabled, so DDL may be missed. Run `tidewater postgres install`, then `tidewater verify`.");
+        }
+        return warnings;
+    }
+
+    @Override
+    public void close() {
+        source.cancel();
+        capture.close();
+        source.close();
+    }
+}

@@ -1,0 +1,216 @@
+package io.tidewater.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import io.tidewater.capture.ChangeSink;
+import io.tidewater.capture.ChangeSource;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.Outlet;
+import io.tidewater.postgres.tables.RowIndex;
+import io.tidewater.query.snapshot.ExactReader;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.schema.SourceCursor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A PostgreSQL database as capture's source. Each resume decides whether the log can be continued, and starts a {@link Follower}. */
+final class PostgresSource implements ChangeSource, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresSource.class);
+    private static final long INDEX_CACHE_BYTES = 64 << 20;
+
+    private final NodeContext context;
+    private final ObjectStore store;
+    private final Database database;
+    private final CatalogStore catalogs;
+    private final Lessons lessons = new Lessons();
+    private @Nullable Resumed resumed;
+    private volatile @Nullable Follower follower;
+    private volatile @Nullable Link creatingSlot;
+    private volatile boolean complete;
+    private volatile boolean throttled;
+
+    private record Resumed(Start start, RowIndex index) {}
+
+    PostgresSource(NodeContext context, ObjectStore store) {
+        this.context = context;
+        this.store = store;
+        this.database = Database.of(context.config());
+        this.catalogs = new CatalogStore(context.environment(), store);
+    }
+
+    @Override
+    public void resume(Optional<SourceCursor> published) {
+        close();
+        var index = new RowIndex(context.self().dataDir().resolve("row-index"), lessons.indexedTables);
+        Start start = plan(published);
+        resumed = new Resumed(start, index);
+        start.continued().ifPresent(bookmark -> load(index, start.catalog(), bookmark));
+    }
+
+    private Start plan(Optional<SourceCursor> cursor) {
+        Optional<Bookmark> published = cursor.map(Bookmark::of);
+        Catalog.Stored catalog =
+                published.map(it -> catalogs.load(it.catalog())).orElse(Catalog.Stored.EMPTY);
+        try (Link link = database.connect()) {
+            if (link.test("SELECT pg_is_in_recovery()")) {
+                throw new UserError(
+                        "%s is a standby. Capture goes on once its address leads to the primary.".formatted(database));
+            }
+            if (!Installation.exists(link)) {
+                throw new UserError(
+                        "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
+                                .formatted(database));
+            }
+            Installation.configure(link, context.config());
+            String identity = link.one(
+                    "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
+                    row -> row.getString(1));
+            Optional<String> recovery = cursor.flatMap(it -> whyLost(link, identity, it));
+            if (published.isPresent() && recovery.isEmpty()) {
+                Bookmark last = published.get();
+                return new Start(
+                        identity,
+                        last.history(),
+                        last.positionShift(),
+                        last.restartPoint(),
+                        catalog,
+                        published,
+                        recovery);
+            }
+            recovery.ifPresent(reason -> LOG.warn("Copying every table again: {}", reason));
+            long from = createSlot(link);
+            long shift = Math.max(0, cursor.map(SourceCursor::position).orElse(0L) - from);
+            return new Start(
+                    identity,
+                    context.environment().newId().getLeastSignificantBits(),
+                    shift,
+                    from,
+                    catalog,
+                    published,
+                    recovery);
+        }
+    }
+
+    private Optional<String> whyLost(Link link, String identity, SourceCursor cursor) {
+        Bookmark last = Bookmark.of(cursor);
+        Optional<Slot> slot = Slot.findUnused(link);
+        if (!identity.equals(cursor.identity())
+                || Slot.endOfLog(link) < last.commit()
+                || lessons.lostHistory.equals(OptionalLong.of(last.history()))) {
+            return Optional.of("the database's history has changed, as after a failover or a restore");
+        }
+        if (slot.isEmpty() || slot.get().confirmed() > last.restartPoint()) {
+            return Optional.of("the replication slot was dropped or moved");
+        }
+        return slot.filter(Slot::lost).map(_ -> "PostgreSQL dropped log that the replication slot needed");
+    }
+
+    private long createSlot(Link link) {
+        creatingSlot = link;
+        try {
+            return Slot.createAnew(link);
+        } finally {
+            creatingSlot = null;
+        }
+    }
+
+    private void load(RowIndex index, Catalog.Stored catalog, Bookmark published) {
+        List<MirroredTable> indexed = catalog.tables().stream()
+                .filter(table ->
+                        index.covers(table) && (table.startedEmpty() || table.id() <= published.copiedThrough()))
+                .toList();
+        if (!indexed.isEmpty()) {
+            Snapshot mirror = new ExactReader(
+                            context.environment(), store, context.config().id(), INDEX_CACHE_BYTES)
+                    .at(published.commit() + published.positionShift(), Duration.ZERO)
+                    .orElseThrow();
+            indexed.forEach(table -> index.load(table, mirror));
+        }
+    }
+
+    /** Never claims to have caught up: the time of each tick's commit says that more exactly. */
+    @Override
+    public boolean read(ChangeSink sink, Duration patience) {
+        Follower current = follower;
+        if (current == null) {
+            Start start = requireNonNull(resumed).start();
+            long nextRowId = start.published().map(Bookmark::nextRowId).orElse(1L);
+            current = new Follower(context, start, lessons, catalogs, new Outlet(sink, resumed.index(), nextRowId));
+            follower = current;
+            current.begin();
+        }
+        if (throttled) {
+            context.environment().sleep(patience);
+        } else {
+            current.read(patience);
+        }
+        return false;
+    }
+
+    /** PostgreSQL lets one process at a time read the slot, and the metalog fences any other. */
+    @Override
+    public boolean stillLeads() {
+        return true;
+    }
+
+    @Override
+    public void published(SourceCursor cursor) {
+        Bookmark bookmark = Bookmark.of(cursor);
+        complete = bookmark.complete();
+        catalogs.sweepBefore(bookmark.catalog());
+        Follower current = follower;
+        if (current != null) {
+            current.published(bookmark);
+        }
+    }
+
+    @Override
+    public void pendingRows(long rows) {
+        throttled = rows > context.get(Settings.SOURCE_MAX_PENDING_ROWS);
+    }
+
+    /** Whether the metalog holds the whole first copy. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    boolean isThrottled() {
+        return throttled;
+    }
+
+    boolean isCreatingSlot() {
+        return creatingSlot != null;
+    }
+
+    Optional<Follower.Progress> progress() {
+        return Optional.ofNullable(follower).map(Follower::progress);
+    }
+
+    /** Ends a wait that could keep capture's thread from stopping. Any thread may call it. */
+    void cancel() {
+        Optional.ofNullable(creatingSlot).ifPresent(Link::cancelAndClose);
+    }
+
+    @Override
+    public void close() {
+        try (var _ = follower;
+                var _ = resumed == null ? null : resumed.index()) {
+            follower = null;
+            resumed = null;
+        }
+    }
+}

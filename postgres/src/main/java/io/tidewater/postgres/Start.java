@@ -1,0 +1,25 @@
+package io.tidewater.postgres;
+
+import io.tidewater.postgres.tables.Catalog;
+import java.util.Optional;
+
+/**
+ * Where a {@link Follower} begins.
+ *
+ * @param from the place in the log from which it reads
+ * @param published the last commit in the metalog, of this history or of one that was lost
+ * @param recovery why the published tables cannot be continued, if they cannot
+ */
+record Start(
+        String identity,
+        long history,
+        long positionShift,
+        long from,
+        Catalog.Stored catalog,
+        Optional<Bookmark> published,
+        Optional<String> recovery) {
+    /** The commit to go on from, unless every table must be copied. */
+    Optional<Bookmark> continued() {
+        return published.filter(_ -> recovery.isEmpty());
+    }
+}

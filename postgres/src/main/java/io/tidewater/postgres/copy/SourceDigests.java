@@ -1,0 +1,109 @@
+package io.tidewater.postgres.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Settings;
+import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.table.RowDigest;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** A snapshot of the database that holds exactly the commits up to a known place in the log, for {@code verify}. */
+public final class SourceDigests implements AutoCloseable {
+    private final ClusterConfig config;
+    private final Link link;
+    private final long endOfLog;
+    private final String snapshot;
+
+    private SourceDigests(ClusterConfig config, Link link, long endOfLog) {
+        this.config = config;
+        this.link = link;
+        this.endOfLog = endOfLog;
+        this.snapshot = CopySnapshot.export(link).name();
+    }
+
+    /** Waits for the transactions that are now writing to end. Only a new slot ties a snapshot to a place. */
+    public static SourceDigests take(ClusterConfig config) {
+        Database database = Database.of(config);
+        Link link = database.connect();
+        try (Link replication = database.connectForReplication(Map.of())) {
+            String slot = "@mirror@_verify_" + link.number("SELECT pg_backend_pid()");
+            List<String> created = replication.one(
+                    "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
+                    row -> List.of(row.getString("consistent_point"), row.getString("snapshot_name")));
+            link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
+                    + Quoting.literal(created.getLast()));
+            return new SourceDigests(
+                    config, link, LogSequenceNumber.valueOf(created.getFirst()).asLong());
+        } catch (RuntimeException e) {
+            link.close();
+            throw e;
+        }
+    }
+
+    public long endOfLog() {
+        return endOfLog;
+    }
+
+    /**
+     * The digest of each table that should be mirrored.
+     *
+     * @param mirrored the mirror's tables, which say only which columns it holds as text
+     */
+    public Map<TableSchema, RowDigest> compute(List<TableSchema> mirrored) {
+        Map<TableSchema, RowDigest> digests = new HashMap<>();
+        try (var reader =
+                new TableReader(Database.of(config), Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
+            for (long oid : Installation.tables(link)) {
+                SourceTable.describe(link, oid).ifPresent(source -> {
+                    MirroredTable table = MirroredTable.create(0, source, false, textColumns(source, mirrored));
+                    digests.put(table.schema(), digest(reader, table));
+                });
+            }
+        }
+        return digests;
+    }
+
+    private RowDigest digest(TableReader reader, MirroredTable table) {
+        // Without the row id, which only the mirror has. Its bit in the map of nulls must go with it.
+        TableSchema full = table.schema();
+        var schema = new TableSchema(0, 1, full.namespace(), full.name(), full.sourceColumns(), List.of());
+        var total = new AtomicReference<>(RowDigest.EMPTY);
+        var plain = new MirroredTable(table.source(), schema, false, table.textColumns());
+        reader.read(snapshot, plain, PageRange.of(link, table.source()), bundle -> {
+            RowDigest[] sum = {RowDigest.EMPTY};
+            bundle.forEach((bytes, offset, _) -> sum[0] = sum[0].plus(RowDigest.of(schema, bytes, offset)));
+            total.accumulateAndGet(sum[0], RowDigest::plus);
+        });
+        return requireNonNull(total.get());
+    }
+
+    private static Set<Integer> textColumns(SourceTable source, List<TableSchema> mirrored) {
+        return mirrored.stream()
+                .filter(table -> table.namespace().equals(source.namespace())
+                        && table.name().equals(source.name()))
+                .flatMap(table -> table.columns().stream())
+                .filter(column -> column.type().kind() == ColumnType.Kind.OTHER)
+                .map(Column::id)
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void close() {
+        link.close();
+    }
+}

@@ -1,0 +1,2 @@
+/** Reading whole tables: for their copy into the mirror, and for {@code verify}. */
+package io.tidewater.postgres.copy;

@@ -1,0 +1,73 @@
+package io.tidewater.postgres.database;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Secret;
+import io.tidewater.base.Settings;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+
+/**
+ * The mirrored database.
+ *
+ * @param name of this mirror's schema, publication and replication slot there
+ */
+public record Database(SourceUrl url, String name, String messagePrefix) {
+    /** Every connection prints values alike, so that copy, stream and verify agree. */
+    private static final String SESSION = """
+            SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
+            SET search_path = pg_catalog; SET row_security = off; SET standard_conforming_strings = on; SET jit = off;
+            SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+            SET idle_session_timeout = 0; SET synchronous_commit = local; SET client_min_messages = warning;
+            SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off""";
+
+    public static Database of(ClusterConfig config) {
+        String secret = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
+                .hashString("postgres messages", UTF_8)
+                .toString();
+        return new Database(
+                SourceUrl.parse(config.get(Settings.SOURCE_URL)),
+                "tidewater_" + config.id().toString().replace("-", "").substring(0, 12),
+                "tidewater_" + secret.substring(0, 24));
+    }
+
+    public Link connect() {
+        return connect(Map.of());
+    }
+
+    /** A connection that takes replication commands. */
+    public Link connectForReplication(Map<String, String> driverOptions) {
+        Map<String, String> options = new HashMap<>(driverOptions);
+        options.putAll(Map.of("replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "15"));
+        return connect(options);
+    }
+
+    private Link connect(Map<String, String> driverOptions) {
+        var properties = new Properties();
+        properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "loginTimeout", "30"));
+        properties.putAll(url.properties());
+        properties.putAll(driverOptions);
+        try {
+            var link = new Link(DriverManager.getConnection(url.jdbcUrl(), properties), name);
+            try {
+                link.run(SESSION);
+            } catch (RuntimeException e) {
+                link.close();
+                throw e;
+            }
+            return link;
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return url.toString();
+    }
+}

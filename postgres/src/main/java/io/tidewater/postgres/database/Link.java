@@ -1,0 +1,98 @@
+package io.tidewater.postgres.database;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** One connection, which throws {@link DatabaseException}. In its SQL, {@code @mirror@} is the mirror's name. */
+public final class Link implements AutoCloseable {
+    /** Reads the current row. */
+    public interface RowMapper<T> {
+        T map(ResultSet row) throws SQLException;
+    }
+
+    private final Connection connection;
+    private final String mirrorName;
+
+    Link(Connection connection, String mirrorName) {
+        this.connection = connection;
+        this.mirrorName = mirrorName;
+    }
+
+    /** Runs statements that may hold users' names, exactly as they are. */
+    public void run(String sql) {
+        try (var statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            statement.execute(sql);
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    public void update(String sql, @Nullable Object... parameters) {
+        query(sql, _ -> true, parameters);
+    }
+
+    public <T> List<T> query(String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
+        try (PreparedStatement statement = connection.prepareStatement(named(sql))) {
+            for (int i = 0; i < parameters.length; i++) {
+                statement.setObject(i + 1, parameters[i]);
+            }
+            List<T> results = new ArrayList<>();
+            if (statement.execute()) {
+                for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+                    results.add(mapper.map(rows));
+                }
+            }
+            return results;
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    public <T> T one(String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
+        return query(sql, mapper, parameters).getFirst();
+    }
+
+    public boolean test(String sql, @Nullable Object... parameters) {
+        return one(sql, row -> row.getBoolean(1), parameters);
+    }
+
+    public long number(String sql, @Nullable Object... parameters) {
+        return one(sql, row -> row.getLong(1), parameters);
+    }
+
+    public String named(String sql) {
+        return sql.replace("@mirror@", mirrorName);
+    }
+
+    public CopyManager copies() throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    /** Ends a wait of the server on this connection's behalf, which closing it would not. Any thread may call it. */
+    public void cancelAndClose() {
+        try {
+            connection.unwrap(PGConnection.class).cancelQuery();
+        } catch (SQLException _) {
+            // Already closed.
+        }
+        close();
+    }
+
+    /** Any thread may call it, and a call that is blocked on this connection then fails. */
+    @Override
+    public void close() {
+        try {
+            connection.abort(Runnable::run);
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+}

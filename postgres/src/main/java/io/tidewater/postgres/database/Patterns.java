@@ -1,0 +1,38 @@
+package io.tidewater.postgres.database;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Turns lists such as {@code orders,sales.*} into regular expressions over dotted names. */
+final class Patterns {
+    private Patterns() {}
+
+    /** For {@code schema.table}. A pattern without a schema matches in every schema. */
+    static String tables(String list) {
+        return expression(list, 2);
+    }
+
+    /** For {@code schema.table.column}. A pattern may leave out the schema, or the table too. */
+    static String columns(String list) {
+        return expression(list, 3);
+    }
+
+    static List<String> items(String list) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list);
+    }
+
+    private static String expression(String list, int parts) {
+        return items(list).stream()
+                .map(item -> "*."
+                                .repeat(Math.max(
+                                        0,
+                                        parts
+                                                - Splitter.on('.')
+                                                        .splitToList(item)
+                                                        .size()))
+                        + item)
+                .map(item -> item.replaceAll("[\\p{Punct}&&[^*_]]", "\\\\$0").replace("*", ".*"))
+                .collect(Collectors.joining("|", "^(", ")$"));
+    }
+}

@@ -1,0 +1,152 @@
+package io.tidewater.postgres.database;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Setting;
+import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Checks that a database can be mirrored, and says what mirroring will do to it. It changes nothing. */
+public final class Readiness {
+    private static final int MIN_VERSION = 150_000;
+    private static final int MAX_NAMES_SHOWN = 20;
+
+    private Readiness() {}
+
+    /**
+     * Returns the plan, line by line.
+     *
+     * @throws UserError with each thing that is missing, and its fix
+     */
+    public static List<String> check(ClusterConfig config) {
+        Database database = Database.of(config);
+        try (Link link = database.connect()) {
+            List<String> problems = problems(link, config);
+            if (problems.isEmpty()) {
+                problems.addAll(replicationProblem(database).stream().toList());
+            }
+            if (!problems.isEmpty()) {
+                throw new UserError(
+                        "%s cannot be mirrored yet:%n  - %s".formatted(database, String.join("\n  - ", problems)));
+            }
+            // The installed functions know best what they would do. Closing the connection takes them away again.
+            link.run("BEGIN");
+            Installation.installInTransaction(link, config);
+            return plan(link, config);
+        }
+    }
+
+    private static List<String> problems(Link link, ClusterConfig config) {
+        List<String> problems = new ArrayList<>();
+        BiConsumer<String, String> require = (condition, fix) -> {
+            if (!link.test("SELECT " + condition)) {
+                problems.add(fix);
+            }
+        };
+        long connections = config.get(Settings.SOURCE_COPY_WORKERS) + 4;
+        String user = link.one("SELECT quote_ident(current_user)", row -> row.getString(1));
+        require.accept(
+                "current_setting('server_version_num')::int >= " + MIN_VERSION,
+                "Upgrade it to PostgreSQL 15 or later.");
+        require.accept("NOT pg_is_in_recovery()", "It is a standby. Give the primary's address.");
+        require.accept(
+                "current_setting('wal_level') = 'logical'",
+                "Run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL.");
+        require.accept(
+                "current_setting('max_replication_slots')::int >= 2 + (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> '@mirror@')",
+                "Two replication slots must be free, one of them for `verify`. Raise max_replication_slots, and restart PostgreSQL.");
+        require.accept(
+                "current_setting('max_wal_senders')::int >= 2 + (SELECT count(*) FROM pg_stat_replication)",
+                "Two WAL senders must be free. Raise max_wal_senders, and restart PostgreSQL.");
+        require.accept(
+                "current_setting('max_connections')::int >= %d + (SELECT count(*) FROM pg_stat_activity WHERE datid IS NOT NULL)"
+                        .formatted(connections),
+                "%d connections must be free. Raise max_connections, or lower source.copy_workers."
+                        .formatted(connections));
+        require.accept(
+                "rolsuper OR EXISTS (SELECT FROM pg_roles g WHERE g.rolname = 'rds_superuser' AND pg_has_role(g.oid, 'USAGE')) FROM pg_roles WHERE rolname = current_user",
+                "Only a superuser may create the event triggers that follow DDL. Run ALTER ROLE %s SUPERUSER."
+                        .formatted(user));
+        return problems;
+    }
+
+    private static Optional<String> replicationProblem(Database database) {
+        try (Link _ = database.connectForReplication(Map.of())) {
+            return Optional.empty();
+        } catch (DatabaseException e) {
+            return Optional.of(
+                    "A replication connection fails; a pooler cannot pass one on, so give the server's own address. "
+                            + e.getMessage());
+        }
+    }
+
+    private static List<String> plan(Link link, ClusterConfig config) {
+        long[] tables =
+                Installation.tables(link).stream().mapToLong(Long::longValue).toArray();
+        link.update("SELECT @mirror@.note_exclusions(id::oid) FROM unnest(?::bigint[]) id", tables);
+        requireMatches(link, config, tables);
+        String all = "FROM (SELECT id::oid, @mirror@.obstacle(id::oid) FROM unnest(?::bigint[]) id) t(id, obstacle) ";
+        Function<String, List<String>> names = sql -> link.query(sql + " ORDER BY 1", row -> row.getString(1), tables);
+        List<String> lines = new ArrayList<>();
+        lines.add(
+                link.named("Creates the schema, publication and replication slot @mirror@, and three event triggers."));
+        add(lines, "Mirrors", names.apply("SELECT id::regclass::text " + all + "WHERE obstacle IS NULL"));
+        add(
+                lines,
+                "Sets REPLICA IDENTITY FULL, under a brief exclusive lock, so that updates log the old row of",
+                names.apply(
+                        "SELECT oid::regclass::text " + all + ", @mirror@.leaves(id) leaf JOIN pg_class ON oid = leaf "
+                                + "WHERE obstacle IS NULL AND relreplident <> 'f' AND @mirror@.needs_old_rows(id, leaf)"));
+        add(
+                lines,
+                "Leaves out the tables",
+                names.apply("SELECT format('%s (%s)', id::regclass, obstacle) " + all + "WHERE obstacle IS NOT NULL"));
+        add(
+                lines,
+                "Leaves out the columns",
+                names.apply(
+                        "SELECT format('%s.%I%s', id::regclass, attname, CASE WHEN attgenerated <> '' THEN ' (generated)' END) "
+                                + all
+                                + "JOIN pg_attribute ON attrelid = id WHERE obstacle IS NULL AND attnum > 0 AND NOT attisdropped "
+                                + "AND attnum NOT IN (SELECT attnum FROM @mirror@.mirrored_columns(id))"));
+        lines.add(
+                config.get(Settings.SOURCE_GUARD).equals("on")
+                        ? "Adds a trigger to each mirrored table that refuses writes past source.max_backlog."
+                        : "The slot holds log until the mirror has it. source.guard=on bounds that by refusing writes.");
+        return lines;
+    }
+
+    /** A mistyped exclusion would let data out, so each must match something. */
+    private static void requireMatches(Link link, ClusterConfig config, long[] tables) {
+        for (Setting<String> setting : List.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS)) {
+            boolean ofColumns = setting.equals(Settings.SOURCE_EXCLUDE_COLUMNS);
+            for (String item : Patterns.items(config.get(setting))) {
+                if (!item.contains("*")
+                        && !link.test(
+                                """
+                        SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+                          WHERE c.oid = ANY (?::bigint[]::oid[]) AND concat_ws('.', nspname, relname, CASE WHEN ? THEN attname END) ~ ?)
+                        """, tables, ofColumns, ofColumns ? Patterns.columns(item) : Patterns.tables(item))) {
+                    throw new UserError(
+                            "Setting %s names '%s', which the database does not have.".formatted(setting.name(), item));
+                }
+            }
+        }
+    }
+
+    private static void add(List<String> lines, String action, List<String> names) {
+        if (!names.isEmpty()) {
+            int shown = Math.min(names.size(), MAX_NAMES_SHOWN);
+            lines.add("%s %s%s."
+                    .formatted(
+                            action,
+                            String.join(", ", names.subList(0, shown)),
+                            shown < names.size() ? " and %d more".formatted(names.size() - shown) : ""));
+        }
+    }
+}

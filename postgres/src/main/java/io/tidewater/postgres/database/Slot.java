@@ -1,0 +1,67 @@
+package io.tidewater.postgres.database;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The state of the mirror's replication slot.
+ *
+ * @param confirmed the place in the log before which PostgreSQL will send no commit
+ * @param lost whether PostgreSQL has dropped log that the slot needs
+ * @param bytesUntilLost how much more log may be written before it does, if it has a limit
+ */
+public record Slot(long confirmed, boolean active, boolean lost, OptionalLong bytesUntilLost) {
+    private static final int RELEASE_ATTEMPTS = 100;
+    private static final Duration RELEASE_POLL = Duration.ofMillis(50);
+
+    public static Optional<Slot> find(Link link) {
+        return link
+                .query(
+                        """
+                        SELECT confirmed_flush_lsn - '0/0', active, wal_status = 'lost' OR confirmed_flush_lsn IS NULL, safe_wal_size
+                        FROM pg_replication_slots WHERE slot_name = '@mirror@'
+                        """,
+                        row -> new Slot(
+                                row.getLong(1),
+                                row.getBoolean(2),
+                                row.getBoolean(3),
+                                row.getObject(4) == null ? OptionalLong.empty() : OptionalLong.of(row.getLong(4))))
+                .stream()
+                .findFirst();
+    }
+
+    /** Gives a reader that has just gone a moment to let go of the slot. */
+    public static Optional<Slot> findUnused(Link link) {
+        for (int attempt = 0; attempt < RELEASE_ATTEMPTS; attempt++) {
+            Optional<Slot> slot = find(link);
+            if (slot.filter(Slot::active).isEmpty()) {
+                return slot;
+            }
+            Environment.SYSTEM.sleep(RELEASE_POLL);
+        }
+        throw new UserError(link.named("Another process is reading the replication slot @mirror@."));
+    }
+
+    /** Waits for the transactions that are now writing to end, and returns where the new slot starts. */
+    public static long createAnew(Link link) {
+        drop(link);
+        return link.number("SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('@mirror@', 'pgoutput')");
+    }
+
+    /** Returns whether there was a slot. */
+    static boolean drop(Link link) {
+        boolean exists = findUnused(link).isPresent();
+        if (exists) {
+            link.update("SELECT pg_drop_replication_slot('@mirror@')");
+        }
+        return exists;
+    }
+
+    /** The end of the log that is on disk. */
+    public static long endOfLog(Link link) {
+        return link.number("SELECT pg_current_wal_flush_lsn() - '0/0'");
+    }
+}

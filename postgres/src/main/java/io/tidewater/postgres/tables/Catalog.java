@@ -1,0 +1,181 @@
+package io.tidewater.postgres.tables;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The mirrored tables at the current place in the log. It turns notices into changes of the mirror's schema.
+ *
+ * <p>A table that does not start empty is pending until it has been copied, which happens in the order of ids. Whatever
+ * makes the stored rows wrong replaces the table with a pending one.
+ */
+public final class Catalog {
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+    /** What is kept in the store. */
+    public record Stored(int nextId, List<MirroredTable> tables) {
+        public static final Stored EMPTY = new Stored(1, List.of());
+    }
+
+    private final Outlet outlet;
+    private final Map<Long, MirroredTable> byOid = new HashMap<>();
+    private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
+    private final NavigableMap<Integer, MirroredTable> pending = new TreeMap<>();
+    private int nextId;
+    private int copiedThrough;
+    private long revision;
+
+    /** @param copiedThrough the id of the last table whose copy was finished */
+    public Catalog(Stored stored, int copiedThrough, Outlet outlet) {
+        this.outlet = outlet;
+        this.nextId = stored.nextId();
+        this.copiedThrough = copiedThrough;
+        stored.tables().forEach(this::put);
+    }
+
+    public Stored stored() {
+        return new Stored(nextId, List.copyOf(byOid.values()));
+    }
+
+    /** Rises whenever {@link #stored} changes. */
+    public long revision() {
+        return revision;
+    }
+
+    public int copiedThrough() {
+        return copiedThrough;
+    }
+
+    /** The table whose rows a relation holds, if it is mirrored. */
+    public @Nullable MirroredTable ownerOf(long leaf) {
+        return byLeaf.get(leaf);
+    }
+
+    /** The tables that await their copy, by id. */
+    public NavigableMap<Integer, MirroredTable> pending() {
+        return Collections.unmodifiableNavigableMap(pending);
+    }
+
+    public boolean isPending(MirroredTable table) {
+        return !table.startedEmpty() && table.id() > copiedThrough;
+    }
+
+    public void markCopied(MirroredTable table) {
+        pending.remove(table.id());
+        copiedThrough = table.id();
+        outlet.setCopying(table, false);
+    }
+
+    public void describe(Notice.Described notice) {
+        MirroredTable known = byOid.get(notice.oid());
+        SourceTable now = notice.table().orElse(null);
+        if (now == null) {
+            if (known != null) {
+                drop(known);
+            }
+        } else if (known == null) {
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), Set.of());
+        } else if (!now.equals(known.source())) {
+            alter(known, now, notice);
+        }
+    }
+
+    private void alter(MirroredTable known, SourceTable now, Notice.Described notice) {
+        // Rows that are being copied, or are indexed by their content, depend on the columns staying as they are.
+        boolean rigid = isPending(known) || outlet.indexesRows(known);
+        Optional<MirroredTable> altered =
+                known.altered(now, notice).filter(it -> !rigid || it.schema().equals(known.schema()));
+        if (altered.isEmpty()) {
+            LOG.info("Copying {} again: DDL changed its rows", now);
+            drop(known);
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumns());
+            return;
+        }
+        remove(known);
+        put(altered.get());
+        if (altered.get().schema().version() != known.schema().version()) {
+            outlet.define(altered.get());
+        }
+    }
+
+    public void dropped(long oid) {
+        MirroredTable table = byOid.get(oid);
+        if (table != null) {
+            drop(table);
+        } else {
+            rowsChanged(oid, "a partition was dropped");
+        }
+    }
+
+    /** The rows of a table or partition changed without row events. */
+    public void rowsChanged(long leaf, String reason) {
+        MirroredTable owner = byLeaf.get(leaf);
+        if (owner != null) {
+            copyAgain(owner, reason);
+        }
+    }
+
+    public void copyAgain(MirroredTable table, String reason) {
+        replace(table, reason, table.textColumns());
+    }
+
+    public void holdAsText(MirroredTable table, UnfitValueException unfit) {
+        Set<Integer> textColumns = new TreeSet<>(table.textColumns());
+        textColumns.add(unfit.columnNumber());
+        replace(table, String.valueOf(unfit.getMessage()), textColumns);
+    }
+
+    /** Forgets every table, so that each is copied when it is described again. */
+    public void dropAll() {
+        List.copyOf(byOid.values()).forEach(this::drop);
+    }
+
+    private void replace(MirroredTable table, String reason, Set<Integer> textColumns) {
+        LOG.info("Copying {} again: {}", table.source(), reason);
+        drop(table);
+        create(table.source(), false, textColumns);
+    }
+
+    private void create(SourceTable source, boolean empty, Set<Integer> textColumns) {
+        MirroredTable table = MirroredTable.create(nextId++, source, empty, textColumns);
+        put(table);
+        outlet.define(table);
+        if (!empty) {
+            outlet.setCopying(table, true);
+        }
+    }
+
+    private void drop(MirroredTable table) {
+        remove(table);
+        outlet.drop(table);
+    }
+
+    private void put(MirroredTable table) {
+        revision++;
+        byOid.put(table.source().oid(), table);
+        table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table));
+        if (isPending(table)) {
+            pending.put(table.id(), table);
+        }
+    }
+
+    private void remove(MirroredTable table) {
+        revision++;
+        byOid.remove(table.source().oid());
+        // While a partition moves, its old and its new table both list it.
+        table.source()
+                .leaves()
+                .forEach(leaf -> byLeaf.computeIfPresent(leaf, (_, owner) -> owner.id() == table.id() ? null : owner));
+        pending.remove(table.id());
+    }
+}

@@ -1,0 +1,132 @@
+package io.tidewater.postgres.tables;
+
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.Values;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of a table in the mirror. Copying a table again makes another, under a new id.
+ *
+ * @param startedEmpty whether it was empty when it appeared, so that it needs no copy
+ * @param textColumns columns that are held as text because they had a value that their own type cannot hold here
+ */
+public record MirroredTable(SourceTable source, TableSchema schema, boolean startedEmpty, Set<Integer> textColumns) {
+    public static MirroredTable create(int id, SourceTable source, boolean startedEmpty, Set<Integer> textColumns) {
+        List<Column> columns = source.columns().stream()
+                .map(column -> column(column, textColumns))
+                .toList();
+        return new MirroredTable(source, schema(id, 1, source, columns), startedEmpty, textColumns);
+    }
+
+    public int id() {
+        return schema.id();
+    }
+
+    /** Whether the mirror can read all its columns from their binary form. */
+    public boolean readsBinary() {
+        return Arrays.stream(decoders()).allMatch(ValueDecoder::readsBinary);
+    }
+
+    /** One for each source column. Each set is for one thread. */
+    public ValueDecoder[] decoders() {
+        return IntStream.range(0, source.columns().size())
+                .mapToObj(i -> new ValueDecoder(
+                        source.columns().get(i), schema.columns().get(i).type()))
+                .toArray(ValueDecoder[]::new);
+    }
+
+    /** The table after DDL, or empty if its stored rows no longer say what the source's do. */
+    Optional<MirroredTable> altered(SourceTable now, Notice.Described notice) {
+        boolean sameRows = now.key().equals(source.key())
+                && now.leaves().containsAll(source.leaves())
+                && now.leaves().stream()
+                        .allMatch(leaf -> source.leaves().contains(leaf)
+                                || notice.emptyLeaves().contains(leaf))
+                && source.spellings().entrySet().stream()
+                        .allMatch(old -> now.spellings()
+                                .getOrDefault(old.getKey(), old.getValue())
+                                .equals(old.getValue()));
+        List<Column> columns = now.columns().stream()
+                .flatMap(column -> alteredColumn(column, notice.defaults().get(column.name())).stream())
+                .toList();
+        if (!sameRows || columns.size() < now.columns().size()) {
+            return Optional.empty();
+        }
+        TableSchema altered = schema(id(), schema.version(), now, columns);
+        return Optional.of(new MirroredTable(
+                now,
+                altered.equals(schema) ? schema : schema(id(), schema.version() + 1, now, columns),
+                startedEmpty,
+                textColumns));
+    }
+
+    private Optional<Column> alteredColumn(SourceColumn now, @Nullable String defaultText) {
+        Column fresh = column(now, textColumns);
+        Optional<SourceColumn> before = source.column(now.number());
+        if (before.isEmpty()) {
+            // A column that existed unmirrored has values that the mirror never saw.
+            return now.number() <= source.lastColumnNumber() ? Optional.empty() : added(now, fresh, defaultText);
+        }
+        Column old = schema.columns().get(schema.indexOf(now.number()));
+        boolean sameType = before.get().type() == now.type() && before.get().typmod() == now.typmod();
+        if (!sameType && !holdsUnchanged(old.type(), fresh.type())) {
+            return Optional.empty();
+        }
+        ColumnType type = sameType ? old.type() : fresh.type();
+        return Optional.of(new Column(
+                old.id(),
+                now.name(),
+                type,
+                fresh.nullable(),
+                old.initialDefault().map(value -> Values.widen(value, type))));
+    }
+
+    private static Optional<Column> added(SourceColumn source, Column column, @Nullable String defaultText) {
+        try {
+            Optional<Value> value =
+                    Optional.ofNullable(defaultText).map(new ValueDecoder(source, column.type())::valueOf);
+            return Optional.of(new Column(column.id(), column.name(), column.type(), column.nullable(), value));
+        } catch (UnfitValueException _) {
+            return Optional.empty(); // The copy meets the value again, and then changes the column's type.
+        }
+    }
+
+    private static boolean holdsUnchanged(ColumnType from, ColumnType to) {
+        Set<ColumnType.Kind> strings = EnumSet.of(ColumnType.Kind.TEXT, ColumnType.Kind.VARCHAR);
+        return from.equals(to)
+                || (strings.contains(from.kind()) && strings.contains(to.kind()))
+                || (from.kind() == ColumnType.Kind.NUMERIC
+                        && to.kind() == from.kind()
+                        && to.scale() == from.scale()
+                        && to.precision() > from.precision());
+    }
+
+    private static Column column(SourceColumn source, Set<Integer> textColumns) {
+        ColumnType type = textColumns.contains(source.number()) ? source.textType() : source.mirrorType();
+        return new Column(source.number(), source.name(), type, !source.notNull());
+    }
+
+    private static TableSchema schema(int id, int version, SourceTable source, List<Column> columns) {
+        boolean keyless = source.key().isEmpty();
+        return new TableSchema(
+                id,
+                version,
+                source.namespace(),
+                source.name(),
+                keyless
+                        ? Stream.concat(columns.stream(), Stream.of(TableSchema.ROW_ID))
+                                .toList()
+                        : columns,
+                keyless ? List.of(TableSchema.ROW_ID.id()) : source.key());
+    }
+}

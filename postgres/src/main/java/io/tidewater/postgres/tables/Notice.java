@@ -1,0 +1,38 @@
+package io.tidewater.postgres.tables;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** A message that {@code install.sql} or capture wrote to the log, where it stands in commit order. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Notice.Described.class, name = "described"),
+    @JsonSubTypes.Type(value = Notice.Rewritten.class, name = "rewritten"),
+    @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
+    @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
+    @JsonSubTypes.Type(value = Notice.Tick.class, name = "tick")
+})
+public sealed interface Notice {
+    /**
+     * @param table empty if the relation is not a mirrored table
+     * @param defaults by column name, what rows that are older than the column show
+     * @param emptyLeaves those known to hold no rows here
+     */
+    record Described(long oid, Optional<SourceTable> table, Map<String, String> defaults, Set<Long> emptyLeaves)
+            implements Notice {}
+
+    /** The values in a table or partition changed without row events. */
+    record Rewritten(long oid) implements Notice {}
+
+    /** A table or partition is gone. */
+    record Dropped(long oid) implements Notice {}
+
+    /** Every table has been described. */
+    record Listed() implements Notice {}
+
+    /** Only makes a commit. */
+    record Tick() implements Notice {}
+}

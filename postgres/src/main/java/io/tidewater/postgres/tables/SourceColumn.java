@@ -1,0 +1,55 @@
+package io.tidewater.postgres.tables;
+
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.table.schema.ColumnType;
+import java.util.UUID;
+
+/**
+ * A column as {@code describe_column} in {@code install.sql} gives it.
+ *
+ * @param number PostgreSQL's, which is also the column's id in the mirror
+ * @param type the declared type, or the one under it if that is a domain
+ */
+public record SourceColumn(
+        int number,
+        String name,
+        boolean notNull,
+        long declaredType,
+        int declaredTypmod,
+        long type,
+        int typmod,
+        String typeName) {
+    /** {@link PgType#UNKNOWN} for a type that has no codec here. */
+    DataType dataType() {
+        return new DataType(PgType.byOid((int) type).orElse(PgType.UNKNOWN), typmod);
+    }
+
+    /** The mirror's own type for the column, where one holds its ordinary values. */
+    ColumnType mirrorType() {
+        DataType data = dataType();
+        return switch (data.base()) {
+            case BOOL -> ColumnType.of(ColumnType.Kind.BOOLEAN);
+            case INT2 -> ColumnType.of(ColumnType.Kind.SMALLINT);
+            case INT4 -> ColumnType.of(ColumnType.Kind.INTEGER);
+            case INT8 -> ColumnType.of(ColumnType.Kind.BIGINT);
+            case FLOAT4 -> ColumnType.of(ColumnType.Kind.REAL);
+            case FLOAT8 -> ColumnType.of(ColumnType.Kind.DOUBLE);
+            case NUMERIC -> data.isFixedNumeric() ? ColumnType.numeric(data.precision(), data.scale()) : textType();
+            case TEXT -> ColumnType.of(ColumnType.Kind.TEXT);
+            case VARCHAR -> ColumnType.varchar(data.hasModifier() ? data.length() : 0);
+            case BYTEA -> ColumnType.of(ColumnType.Kind.BYTEA);
+            case DATE -> ColumnType.of(ColumnType.Kind.DATE);
+            case TIMESTAMP -> ColumnType.of(ColumnType.Kind.TIMESTAMP);
+            case TIMESTAMPTZ -> ColumnType.of(ColumnType.Kind.TIMESTAMPTZ);
+            case UUID -> ColumnType.of(ColumnType.Kind.UUID);
+            case JSON -> ColumnType.of(ColumnType.Kind.JSON);
+            default -> textType();
+        };
+    }
+
+    /** The type that holds every value, as PostgreSQL's text for it. */
+    ColumnType textType() {
+        return ColumnType.other(dataType().base() == PgType.NUMERIC ? "numeric" : typeName);
+    }
+}

@@ -1,0 +1,2 @@
+/** PostgreSQL's tables and values in the mirror's terms. */
+package io.tidewater.postgres.tables;

@@ -1,0 +1,307 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Role;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.postgres.copy.SourceDigests;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.query.scan.Cancellation;
+import io.tidewater.query.scan.ReadException;
+import io.tidewater.query.scan.Scan;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.snapshot.ExactReader;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.RowDigest;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.TestNodes;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+
+/** A fresh database, mirrored by a real capture node into a store in memory. */
+final class MirrorRig implements AutoCloseable {
+    final FaultyStore store = new FaultyStore(new MemoryStore());
+
+    private final TestPostgres postgres;
+    private final String database;
+    private final Path folder;
+    private ClusterConfig config;
+    private Connection connection;
+    private Node node;
+
+    MirrorRig(TestPostgres postgres, Path folder) throws SQLException {
+        this.postgres = postgres;
+        this.database = postgres.createDatabase();
+        this.folder = folder;
+        this.config = ClusterConfig.generate(
+                TestNodes.onLoopback(Role.CAPTURE, 1, folder),
+                Map.of("source.url", url(), "capture.interval", "10ms", "source.copy_workers", "2"));
+        reconnect();
+    }
+
+    String url() {
+        return postgres.url(database);
+    }
+
+    ClusterConfig config() {
+        return config;
+    }
+
+    void set(String name, String value) {
+        config = config.withSettings(Map.of(name, value));
+    }
+
+    Connection connect() throws SQLException {
+        return postgres.connect(database);
+    }
+
+    void reconnect() throws SQLException {
+        connection = connect();
+        sql("SET TimeZone = 'UTC'");
+    }
+
+    void install() {
+        try (Link link = Database.of(config).connect()) {
+            Installation.install(link, config);
+        }
+    }
+
+    /** Installs, starts capture, and waits for the first copy. */
+    void start() {
+        install();
+        startCapture();
+        Eventually.until("the first copy is done", () -> report().serving());
+    }
+
+    void startCapture() {
+        node = PostgresCaptureNode.start(
+                new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM), store);
+    }
+
+    /** Capture keeps nothing on its disk, so that goes too. */
+    void stopCapture() throws IOException {
+        if (node != null) {
+            node.close();
+            node = null;
+            TestNodes.wipe(folder.resolve("capture-1"));
+        }
+    }
+
+    NodeReport report() {
+        NodeReport report = node.report();
+        assertThat(report.problems())
+                .noneMatch(problem -> problem.contains("Capture failed") || problem.contains("ERROR"));
+        return report;
+    }
+
+    void awaitProblem(String words) {
+        Eventually.until(
+                "capture reports: " + words,
+                () -> String.join(" ", report().problems()).contains(words));
+    }
+
+    /** Runs each statement as a transaction of its own. */
+    void sql(String... statements) {
+        for (String sql : statements) {
+            try (var statement = connection.createStatement()) {
+                statement.execute(sql);
+            } catch (SQLException e) {
+                throw new DatabaseException(e);
+            }
+        }
+    }
+
+    /** Each row as the text of its cells, sorted. */
+    List<String> query(String sql) {
+        try (var statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            List<String> rows = new ArrayList<>();
+            while (result.next()) {
+                var row = new StringJoiner("|");
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(result.getString(column));
+                }
+                rows.add(row.toString());
+            }
+            return rows.stream().sorted().toList();
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    ExactReader reader() {
+        return new ExactReader(Environment.SYSTEM, store, config.id(), 32 << 20);
+    }
+
+    /** The mirror at the newest position in the metalog. */
+    Snapshot published() {
+        long head = MetalogEntry.decode(Metalog.chain(store, Environment.SYSTEM, config.id())
+                        .head()
+                        .orElseThrow()
+                        .payload())
+                .through();
+        return reader().at(head, Duration.ZERO).orElseThrow();
+    }
+
+    /** The mirror once it holds every commit so far, and every table can be read. */
+    Snapshot settled() {
+        var settled = new AtomicReference<Snapshot>();
+        long end = Long.parseLong(
+                query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());
+        Eventually.until("the mirror has settled", () -> {
+            report();
+            tick();
+            long position = PostgresCaptureNode.positionOf(end, config, store);
+            Snapshot snapshot = published();
+            settled.set(snapshot);
+            return snapshot.position() > position
+                    && snapshot.tables().stream().allMatch(table -> isReadable(snapshot, table));
+        });
+        return settled.get();
+    }
+
+    void tick() {
+        sql("SELECT pg_logical_emit_message(true, 'test', '')");
+    }
+
+    static boolean isReadable(Snapshot snapshot, TableSchema table) {
+        try {
+            cursor(snapshot, table);
+            return true;
+        } catch (ReadException _) {
+            return false;
+        }
+    }
+
+    /** Compares every table with what PostgreSQL prints for it, so that no code of the capture path takes part. */
+    Snapshot assertMirrored() {
+        Snapshot snapshot = settled();
+        Map<String, TableSchema> tables =
+                snapshot.tables().stream().collect(Collectors.toMap(MirrorRig::name, table -> table));
+        assertThat(tables.keySet()).containsExactlyInAnyOrderElementsOf(query("""
+                SELECT nspname || '.' || relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE relkind IN ('r', 'p') AND NOT relispartition AND relpersistence = 'p' AND nspname !~ '^(pg_|information_schema|tidewater_)'"""));
+        tables.forEach((name, table) -> {
+            String quoted = Quoting.identifier(table.namespace()) + "." + Quoting.identifier(table.name());
+            assertThat(table.sourceColumns().stream().map(Column::name).sorted())
+                    .as(name)
+                    .isEqualTo(query(
+                            "SELECT attname FROM pg_attribute WHERE attrelid = %s::regclass AND attnum > 0 AND NOT attisdropped"
+                                    .formatted(Quoting.literal(quoted))));
+            assertThat(rows(snapshot, table)).as(name).isEqualTo(query("SELECT * FROM " + quoted));
+        });
+        return snapshot;
+    }
+
+    /** Does what {@code verify} does, which works under traffic. */
+    void assertDigestsMatch() {
+        ExactReader reader = reader();
+        try (SourceDigests source = SourceDigests.take(config)) {
+            tick();
+            Snapshot snapshot = reader.at(
+                            PostgresCaptureNode.positionOf(source.endOfLog(), config, store), Duration.ofMinutes(1))
+                    .orElseThrow();
+            Map<String, RowDigest> expected = new HashMap<>();
+            source.compute(snapshot.tables()).forEach((table, digest) -> expected.put(name(table), digest));
+            assertThat(snapshot.tables().stream()
+                            .collect(Collectors.toMap(MirrorRig::name, table -> reader.digest(snapshot, table))))
+                    .isEqualTo(expected);
+        }
+    }
+
+    static TableSchema table(Snapshot snapshot, String name) {
+        return snapshot.tables().stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    static List<String> rows(Snapshot snapshot, TableSchema table) {
+        List<String> rows = new ArrayList<>();
+        Scan.Cursor cursor = cursor(snapshot, table);
+        for (var batch = cursor.next(); batch != null; batch = cursor.next()) {
+            for (int row = 0; row < batch.size(); row++) {
+                var text = new StringJoiner("|");
+                for (int column = 0; column < batch.columns().size(); column++) {
+                    text.add(print(
+                            table.columns().get(column).type(),
+                            batch.columns().get(column).value(row)));
+                }
+                rows.add(text.toString());
+            }
+        }
+        return rows.stream().sorted().toList();
+    }
+
+    private static Scan.Cursor cursor(Snapshot snapshot, TableSchema table) {
+        ScanRequest all = ScanRequest.of(
+                table.id(), table.sourceColumns().stream().map(Column::id).toList(), Filter.TRUE);
+        return snapshot.scan(List.of(all), Cancellation.NONE).getFirst().open().cursor();
+    }
+
+    private static String print(ColumnType type, Value value) {
+        var datum = new Datum();
+        switch (value) {
+            case null -> {
+                return "null";
+            }
+            case Value.OfLong(long number) -> datum.setLong(number);
+            case Value.OfBytes(byte[] bytes) -> datum.setBytes(bytes);
+        }
+        DataType printed = switch (type.kind()) {
+            case NUMERIC -> DataType.numeric(type.precision(), type.scale());
+            case DOUBLE -> DataType.of(PgType.FLOAT8);
+            case OTHER -> DataType.of(PgType.TEXT);
+            default -> TypeNames.parse(type.kind().name());
+        };
+        return Codecs.format(printed, datum, ZoneOffset.UTC);
+    }
+
+    private static String name(TableSchema table) {
+        return table.namespace() + "." + table.name();
+    }
+
+    @Override
+    public void close() throws IOException, SQLException {
+        stopCapture();
+        connection.close();
+        try (Link link = Database.of(config).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies under traffic, and crashes of capture and of the database. */
+class RecoveryTest extends OnEachVersion {
+    /** Three ranges of pages, with few rows. */
+    private static final String WIDE_TABLE = """
+            CREATE TABLE wide (id int PRIMARY KEY, n int) WITH (fillfactor = 10);
+            INSERT INTO wide SELECT i, 0 FROM generate_series(1, 60000) i""";
+
+    @Test
+    void aCopyUnderTrafficJoinsTheStreamWithoutGapOrOverlap() throws Exception {
+        rig.sql(WIDE_TABLE, "CREATE TABLE history (id int, n int); INSERT INTO history SELECT * FROM wide");
+        rig.set("source.copy_rate", "60000");
+        try (var _ = new Traffic()) {
+            rig.start();
+            rig.assertDigestsMatch();
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aCopyGoesOnAfterACrash() throws Exception {
+        rig.sql(WIDE_TABLE, "CREATE TABLE history (id int, n int)");
+        rig.set("source.copy_rate", "20000");
+        rig.set("source.copy_workers", "1");
+        rig.install();
+        rig.startCapture();
+        int id;
+        try (var _ = new Traffic()) {
+            rig.awaitProblem("Copying public.wide: 66%");
+            rig.stopCapture();
+            Snapshot partial = rig.published();
+            id = MirrorRig.table(partial, "wide").id();
+            assertThat(MirrorRig.isReadable(partial, MirrorRig.table(partial, "wide")))
+                    .isFalse();
+            rig.set("source.copy_rate", "1000000");
+            rig.startCapture();
+            rig.settled();
+        }
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(MirrorRig.table(mirror, "wide").id()).isEqualTo(id);
+        assertThat(rig.report().gauge("copied_rows_total").orElseThrow())
+                .as("rows read again")
+                .isLessThan(50_000);
+    }
+
+    @Test
+    void crashesOfCaptureAndOfTheDatabaseLoseAndRepeatNothing() throws Exception {
+        rig.sql(WIDE_TABLE, "CREATE TABLE history (id int, n int)");
+        rig.start();
+        List<TableSchema> tables = rig.settled().tables();
+        for (int round = 0; round < 2; round++) {
+            try (var _ = new Traffic()) {
+                rig.settled();
+                rig.stopCapture();
+                rig.startCapture();
+                rig.settled();
+                postgres.crash();
+            }
+            postgres.start();
+            rig.reconnect();
+        }
+        assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
+    }
+
+    @Test
+    void aLostSlotKeepsTheOldPositionUntilTheNewCopyIsWhole() throws Exception {
+        rig.sql(WIDE_TABLE, "CREATE TABLE small AS SELECT 1 AS id");
+        rig.start();
+        rig.stopCapture();
+        Snapshot before = rig.published();
+        rig.set("source.copy_rate", "30000");
+        Eventually.until(
+                "the slot is free",
+                () -> rig.query("SELECT 1 FROM pg_replication_slots WHERE active")
+                        .isEmpty());
+        rig.sql(
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
+                "DELETE FROM wide WHERE id < 9; DROP TABLE small");
+        rig.startCapture();
+        rig.awaitProblem("because the replication slot was dropped");
+        rig.awaitProblem("Copying public.wide");
+        Eventually.until("the position moves", () -> {
+            Snapshot now = rig.published();
+            assertThat(now.tables()).allMatch(table -> MirrorRig.isReadable(now, table));
+            assertThat(now.tables()).hasSize(now.position() == before.position() ? 2 : 1);
+            return now.position() > before.position();
+        });
+        rig.assertMirrored();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40_000})
+    void aRestoredDatabaseIsCopiedAgainAndPositionsStillRise(int rowsAfterRestore) throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (0, 'in both histories')");
+        rig.start();
+        postgres.crash();
+        postgres.backUp();
+        postgres.start();
+        rig.reconnect();
+        rig.sql("INSERT INTO t SELECT i, 'lost' FROM generate_series(1, 10000) i");
+        rig.assertMirrored();
+        rig.stopCapture();
+        long before = rig.published().position();
+        postgres.crash();
+        postgres.restore();
+        postgres.start();
+        rig.reconnect();
+        rig.sql("INSERT INTO t SELECT i, 'new' FROM generate_series(1, %d) i".formatted(rowsAfterRestore));
+        rig.startCapture();
+        Eventually.until("the position moves", () -> rig.published().position() > before);
+        rig.assertMirrored();
+        rig.assertDigestsMatch();
+    }
+
+    /** Updates, moves, deletes and inserts rows of {@code wide}, and logs each in {@code history}, which has no key. */
+    private final class Traffic implements AutoCloseable {
+        private final Thread writer = Thread.ofPlatform().start(this::write);
+        private volatile boolean closed;
+
+        private void write() {
+            var random = new Random(1);
+            try (Connection connection = rig.connect();
+                    var statement = connection.createStatement()) {
+                while (!closed) {
+                    int id = random.nextInt(1, 60_000);
+                    statement.execute(List.of(
+                                    "UPDATE wide SET n = n + 1 WHERE id = #; INSERT INTO history VALUES (#, 0), (#, 0)",
+                                    "DELETE FROM wide WHERE id = #; DELETE FROM history WHERE ctid = '(0,%d)'"
+                                            .formatted(id % 200 + 1),
+                                    "UPDATE wide SET id = -id WHERE id = # AND NOT EXISTS (SELECT FROM wide WHERE id = -#)",
+                                    "INSERT INTO wide VALUES (# + 60000, 0) ON CONFLICT DO NOTHING")
+                            .get(random.nextInt(4))
+                            .replace("#", Integer.toString(id)));
+                    LockSupport.parkNanos(1_000_000);
+                }
+            } catch (SQLException e) {
+                assertThat(e.getSQLState()).as("only a crash ends the traffic").matches("08...|57P0.");
+            }
+        }
+
+        @Override
+        public void close() throws InterruptedException {
+            closed = true;
+            writer.join();
+        }
+    }
+}
