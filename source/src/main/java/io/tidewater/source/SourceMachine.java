@@ -35,7 +35,7 @@ final class SourceMachine implements StateMachine, AutoCloseable {
     private final Listener listener;
     private Fragments fragments = new Fragments();
     private volatile @Nullable Replica replica;
-    private volatile @Nullable StorageException damage;
+    private boolean suspectRows;
 
     SourceMachine(Path working, long retentionStepBytes, HistoryCheck history, Listener listener) {
         this.working = working;
@@ -48,19 +48,15 @@ final class SourceMachine implements StateMachine, AutoCloseable {
         return Optional.ofNullable(replica);
     }
 
-    /** Makes the next entry fail, so that consensus restores this replica, from its peers if the snapshot is damaged too. */
-    void reportDamage(StorageException cause) {
-        damage = cause;
-    }
-
     @Override
     public long restore(@Nullable Path snapshot) throws IOException {
+        suspectRows |= replica().flatMap(old -> old.store().damage()).isPresent();
         close();
         fragments = new Fragments();
         history.forget();
         try {
-            Replica restored = ReplicaFiles.open(snapshot, working, retentionStepBytes, damage != null);
-            damage = null;
+            Replica restored = ReplicaFiles.open(snapshot, working, retentionStepBytes, suspectRows);
+            suspectRows = false;
             replica = restored;
             return restored.state().index();
         } catch (CorruptDataException e) {
@@ -72,8 +68,11 @@ final class SourceMachine implements StateMachine, AutoCloseable {
 
     @Override
     public byte[] apply(io.tidewater.consensus.Entry fragment) throws IOException {
-        if (damage != null) {
-            throw new IOException("The source's rows are damaged", damage);
+        Replica current = replica().orElseThrow();
+        Optional<StorageException> damage = current.store().damage();
+        if (damage.isPresent()) {
+            // Consensus then restores this replica, from its peers if the snapshot is damaged too.
+            throw new IOException("The source's rows are damaged", damage.get());
         }
         Entry entry = fragments.add(fragment.term(), fragment.data());
         if (entry == null) {
@@ -82,12 +81,7 @@ final class SourceMachine implements StateMachine, AutoCloseable {
         if (entry instanceof Entry.Batch batch && batch.matched()) {
             history.vouchedForAt(fragment.index());
         }
-        try {
-            return Longs.toByteArray(replica().orElseThrow().apply(fragment.index(), entry));
-        } catch (StorageException e) {
-            damage = e.isDamage() ? e : null;
-            throw e;
-        }
+        return Longs.toByteArray(current.apply(fragment.index(), entry));
     }
 
     @Override

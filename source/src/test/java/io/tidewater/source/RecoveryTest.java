@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveryTest {
     private static final String TABLE = "CREATE TABLE t (id bigint PRIMARY KEY, note text)";
     /** Small enough that the log is purged behind snapshots in these tests. */
-    private static final Map<String, String> SHORT_LOG = Map.of("source.max_backlog", "40MB");
+    private static final Map<String, String> SHORT_LOG = Map.of("source.max_backlog", "12MB");
 
     @TempDir
     Path directory;
@@ -46,7 +47,7 @@ class RecoveryTest {
     void largeTransactionsAndRestartsMatchAModel(long seed) throws Exception {
         Random random = new Random(seed);
         TreeMap<Long, String> committed = new TreeMap<>();
-        try (TestSource source = new TestSource(directory, 1, SHORT_LOG)) {
+        try (TestSource source = new TestSource(directory, 1, Map.of("source.max_backlog", "40MB"))) {
             run(source, TABLE);
             for (int round = 0; round < 10; round++) {
                 TreeMap<Long, String> mine = new TreeMap<>(committed);
@@ -180,12 +181,9 @@ class RecoveryTest {
                 assertThat(follower.outcome("SHOW transaction_read_only")).isEqualTo("on");
             }
             try (Sql sql = source.connect()) {
-                for (int batch = 0; !hasSnapshot(first); batch++) {
-                    sql.load("t", batch * 50_000L, 50_000);
-                    source.awaitCaptured();
-                }
+                loadUntilSnapshot(source, sql, first);
                 source.setStoreReachable(false);
-                sql.run("UPDATE t SET note = 'unpublished' WHERE id < 20000");
+                sql.run("UPDATE t SET note = 'unpublished' WHERE id < 15000");
             }
             for (NodeSpec follower : followers) {
                 source.stop(follower);
@@ -206,6 +204,31 @@ class RecoveryTest {
 
             source.setStoreReachable(true);
             Captured.assertEqualsSource(source);
+        }
+    }
+
+    @Test
+    void damagedRowsAreNeverReadAndComeBackFromAPeer() throws Exception {
+        try (TestSource source = new TestSource(directory, 3, SHORT_LOG)) {
+            run(source, TABLE);
+            NodeSpec leader = source.awaitLeader();
+            try (Sql sql = source.connect()) {
+                long rows = loadUntilSnapshot(source, sql, leader);
+                // The newest file, because RocksDB rewrites its very first one at once.
+                Path file = files(leader.dataDir().resolve("consensus"), ".sst").stream()
+                        .max(Comparator.naturalOrder())
+                        .orElseThrow();
+                TestNodes.flipBit(file, (int) Files.size(file) / 2);
+                assertThat(sql.outcome("SELECT count(*) FROM t")).startsWith("!");
+
+                Eventually.until(
+                        "the node has replaced its rows",
+                        () -> !Files.exists(file) && source.report(leader).serving());
+                source.awaitLeader();
+                try (Sql again = source.connect()) {
+                    assertThat(again.number("SELECT count(*) FROM t")).isEqualTo(rows);
+                }
+            }
         }
     }
 
@@ -261,11 +284,23 @@ class RecoveryTest {
         }
     }
 
-    private static boolean hasSnapshot(NodeSpec node) throws IOException {
-        try (Stream<Path> files = Files.walk(node.dataDir().resolve("consensus"))) {
-            return files.anyMatch(file -> file.endsWith("floor-state"));
+    private static long loadUntilSnapshot(TestSource source, Sql sql, NodeSpec node) throws SQLException, IOException {
+        long rows = 0;
+        for (; files(node.dataDir().resolve("consensus"), ".sst").size() < 2; rows += 20_000) {
+            sql.load("t", rows, 20_000);
+            source.awaitCaptured();
+        }
+        return rows;
+    }
+
+    /** The files of finished snapshots that have such a name. */
+    private static List<Path> files(Path tree, String suffix) throws IOException {
+        try (Stream<Path> files = Files.walk(tree)) {
+            return files.filter(file -> file.toString().endsWith(suffix)
+                            && file.getParent().getParent().endsWith("sm"))
+                    .toList();
         } catch (UncheckedIOException fileVanished) {
-            return false;
+            return List.of();
         }
     }
 

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Splits SQL into tokens as PostgreSQL does with {@code standard_conforming_strings} on. */
 public final class Lexer {
+    /** Parsed, a token takes over a hundred bytes, so a statement that fits a message could exhaust the heap. */
+    private static final int MAX_TOKENS = 2_000_000;
+
     private static final int MAX_IDENTIFIER_BYTES = 63;
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
 
@@ -26,6 +29,10 @@ public final class Lexer {
         var lexer = new Lexer(sql);
         List<Token> tokens = new ArrayList<>();
         do {
+            if (tokens.size() == MAX_TOKENS) {
+                throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "a statement may have " + MAX_TOKENS + " tokens")
+                        .withHint("Split it, or use COPY.");
+            }
             tokens.add(lexer.next());
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;

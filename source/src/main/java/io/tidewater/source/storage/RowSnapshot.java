@@ -3,6 +3,7 @@ package io.tidewater.source.storage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
@@ -15,11 +16,13 @@ import org.rocksdb.Snapshot;
 /** The stored values at one moment. Any number of threads may read it. */
 public final class RowSnapshot implements AutoCloseable {
     private final RocksDB db;
+    private final Function<RocksDBException, StorageException> failure;
     private final Runnable onClose;
     private final Snapshot snapshot;
     private final ReadOptions options;
 
-    RowSnapshot(RocksDB db, Runnable onClose) {
+    RowSnapshot(RocksDB db, Function<RocksDBException, StorageException> failure, Runnable onClose) {
+        this.failure = failure;
         this.db = db;
         this.onClose = onClose;
         snapshot = db.getSnapshot();
@@ -30,7 +33,7 @@ public final class RowSnapshot implements AutoCloseable {
         try {
             return db.get(options, key);
         } catch (RocksDBException e) {
-            throw new StorageException(e);
+            throw failure.apply(e);
         }
     }
 
@@ -53,7 +56,7 @@ public final class RowSnapshot implements AutoCloseable {
             iterator.status();
             return iterator.isValid() ? Optional.of(iterator.key()) : Optional.empty();
         } catch (RocksDBException e) {
-            throw new StorageException(e);
+            throw failure.apply(e);
         }
     }
 
@@ -122,7 +125,7 @@ public final class RowSnapshot implements AutoCloseable {
                 iterator.status();
                 return false;
             } catch (RocksDBException e) {
-                throw new StorageException(e);
+                throw failure.apply(e);
             }
         }
 

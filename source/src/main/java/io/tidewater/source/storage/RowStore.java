@@ -4,7 +4,9 @@ import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Phaser;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
@@ -40,9 +42,12 @@ public final class RowStore implements AutoCloseable {
     }
 
     private final List<RocksObject> resources = new ArrayList<>();
-    private final Phaser snapshots = new Phaser(1);
+    /** One permit for each open snapshot. */
+    private final Semaphore snapshots = new Semaphore(Integer.MAX_VALUE);
+
     private final WriteOptions writeOptions;
     private final RocksDB db;
+    private volatile @Nullable StorageException damage;
 
     public RowStore(Path directory) {
         writeOptions = owned(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -54,9 +59,11 @@ public final class RowStore implements AutoCloseable {
         }
     }
 
+    /** Native memory is sized by the heap, so that one setting scales the node. */
     private Options options() {
+        long heap = Runtime.getRuntime().maxMemory();
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
-                .setBlockCache(owned(new LRUCache(512 * MIB, 4)))
+                .setBlockCache(owned(new LRUCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB), 4)))
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(owned(new BloomFilter(10)))
                 // In the cache, so that native memory does not grow with the data.
@@ -68,7 +75,7 @@ public final class RowStore implements AutoCloseable {
                 .useCappedPrefixExtractor(PREFIX_BYTES)
                 // The writers of one log entry touch different keys, and snapshots are taken only between entries.
                 .setUnorderedWrite(true)
-                .setWriteBufferSize(128 * MIB)
+                .setWriteBufferSize(Math.clamp(heap / 16, 32 * MIB, 256 * MIB))
                 .setMaxWriteBufferNumber(4)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
@@ -132,8 +139,8 @@ public final class RowStore implements AutoCloseable {
 
     /** The rows as they are now. It is a consistent state only if no write is under way. */
     public RowSnapshot snapshot() {
-        snapshots.register();
-        return new RowSnapshot(db, snapshots::arriveAndDeregister);
+        snapshots.acquireUninterruptibly();
+        return new RowSnapshot(db, this::failure, snapshots::release);
     }
 
     /** Flushes, and makes a copy out of hard links in a directory that does not exist yet. */
@@ -141,6 +148,11 @@ public final class RowStore implements AutoCloseable {
         try (Checkpoint checkpoint = Checkpoint.create(db)) {
             run(() -> checkpoint.createCheckpoint(directory.toString()));
         }
+    }
+
+    /** The failed checksum that a read or write has met, if any. */
+    public Optional<StorageException> damage() {
+        return Optional.ofNullable(damage);
     }
 
     /** Reads every block, and throws if one is damaged. */
@@ -156,7 +168,7 @@ public final class RowStore implements AutoCloseable {
     /** Waits until every snapshot is closed, since a read of a closed database would crash the process. */
     @Override
     public void close() {
-        snapshots.arriveAndAwaitAdvance();
+        snapshots.acquireUninterruptibly(Integer.MAX_VALUE);
         db.close();
         resources.forEach(RocksObject::close);
     }
@@ -165,11 +177,19 @@ public final class RowStore implements AutoCloseable {
         void run() throws RocksDBException;
     }
 
-    private static void run(RocksCall call) {
+    private void run(RocksCall call) {
         try {
             call.run();
         } catch (RocksDBException e) {
-            throw new StorageException(e);
+            throw failure(e);
         }
+    }
+
+    private StorageException failure(RocksDBException cause) {
+        StorageException failure = new StorageException(cause);
+        if (failure.isDamage()) {
+            damage = failure;
+        }
+        return failure;
     }
 }

@@ -16,6 +16,7 @@ public final class Bounds {
     /** Short of the bound, so that other transactions need not be refused while one is being rolled back. */
     private static final double ABORT_FROM = 0.95;
 
+    private static final long WORTH_FREEING_BYTES = 256 << 20;
     private static final Duration LONGEST_DELAY = Duration.ofMillis(200);
 
     private final long maxBacklogBytes;
@@ -67,7 +68,11 @@ public final class Bounds {
     }
 
     OptionalLong transactionToAbort(Backlog backlog) {
-        return diskFull || backlog.bytes() >= ABORT_FROM * maxBacklogBytes ? backlog.heldBy() : OptionalLong.empty();
+        long heldBytes = backlog.bytes() - backlog.unpublishedBytes();
+        boolean atBound =
+                backlog.bytes() >= ABORT_FROM * maxBacklogBytes || (diskFull && heldBytes >= WORTH_FREEING_BYTES);
+        // While capture is the greater cause, a rollback would free little.
+        return atBound && heldBytes >= backlog.unpublishedBytes() ? backlog.heldBy() : OptionalLong.empty();
     }
 
     PgException abortedAtBound() {

@@ -9,6 +9,7 @@ import io.tidewater.source.lock.Contention;
 import io.tidewater.source.lock.RowLocks;
 import io.tidewater.source.lock.TableLocks;
 import io.tidewater.source.replica.Replica;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -24,6 +25,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Reign {
     /** Far above the limit on connections, each of which has one record in flight at most. */
     private static final long MAX_CHUNKS_PER_ENTRY = 1 << 20;
+
+    private static final int HISTORY_CHECK_POLLS = 40;
+    private static final Duration HISTORY_CHECK_PAUSE = Duration.ofMillis(25);
 
     final Replica replica;
     final Bounds bounds;
@@ -115,6 +119,10 @@ public final class Reign {
     }
 
     void admitWrite() {
+        // The check takes a few requests to the store, which a client that has just found the leader should not notice.
+        for (int i = 0; i < HISTORY_CHECK_POLLS && !log.matchesMetalog() && !isOver(); i++) {
+            environment.sleep(HISTORY_CHECK_PAUSE);
+        }
         if (!log.matchesMetalog()) {
             throw new PgException(
                             SqlState.CANNOT_CONNECT_NOW,
@@ -125,7 +133,7 @@ public final class Reign {
     }
 
     void throttle() {
-        var delay = bounds.delay(replica.backlog());
+        Duration delay = bounds.delay(replica.backlog());
         if (delay.isPositive()) {
             environment.sleep(delay);
         }
