@@ -86,7 +86,7 @@ class ClientsIT {
         assertThat(psql("\\t off", "\\a", "\\d+ shipments"))
                 .contains("character varying(12)", "numeric(9,2)", "\"shipments_pkey\" PRIMARY KEY, btree (id)");
         assertThat(psql("\\d \"shipments$changes\"")).contains("_commit_time|timestamp with time zone");
-        assertThat(psql("\\d", "\\dt+", "\\di", "\\dv tidewater.*", "\\dn", "\\l", "\\du", "\\df"))
+        assertThat(psql("\\d", "\\dt+", "\\di", "\\dv tidewater.*", "\\dn", "\\l+", "\\du", "\\df"))
                 .contains("line_items_pkey", "tidewater|status", "applied|tidewater|UTF8");
     }
 

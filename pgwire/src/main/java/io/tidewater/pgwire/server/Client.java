@@ -17,6 +17,9 @@ public interface Client {
 
     SessionSettings settings();
 
+    /** What SHOW would answer, which also covers the transaction's mode and what the session computes. */
+    String show(String name);
+
     /** Whether the client has opened a transaction block, as opposed to running one implicit transaction. */
     boolean inTransactionBlock();
 

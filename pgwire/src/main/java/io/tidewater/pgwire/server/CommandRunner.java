@@ -67,7 +67,7 @@ final class CommandRunner {
         settings.set("default_transaction_read_only", onOrOff(mode.readOnly()), false);
     }
 
-    private String show(String name) {
+    String show(String name) {
         String computed = session.show(name);
         if (computed != null) {
             return computed;

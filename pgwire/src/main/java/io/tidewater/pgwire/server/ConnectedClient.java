@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.server;
 
+import com.google.common.base.Ascii;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.SessionSettings;
@@ -7,6 +8,7 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ final class ConnectedClient implements Client {
     private final Thread thread = Thread.currentThread();
     private long lastSeenNanos;
     private @Nullable Transaction transaction;
+    private UnaryOperator<String> shown;
 
     // Guarded by this, so that a cancel cannot pass on to the next statement.
     private @Nullable Session running;
@@ -45,9 +48,11 @@ final class ConnectedClient implements Client {
         this.settings = settings;
         this.in = in;
         this.out = out;
+        this.shown = settings::get;
     }
 
-    void attach(Transaction current) {
+    void attach(Transaction current, UnaryOperator<String> show) {
+        shown = show;
         transaction = current;
     }
 
@@ -74,6 +79,11 @@ final class ConnectedClient implements Client {
     @Override
     public SessionSettings settings() {
         return settings;
+    }
+
+    @Override
+    public String show(String name) {
+        return shown.apply(Ascii.toLowerCase(name));
     }
 
     @Override

@@ -40,7 +40,7 @@ final class Conversation {
         this.commands = new CommandRunner(client, session, transaction, names);
         this.portals = new PortalRunner(client, session, transaction, commands, in, out);
         this.reportParameter = out::parameterStatus;
-        client.attach(transaction);
+        client.attach(transaction, commands::show);
     }
 
     void run() throws IOException {

@@ -30,6 +30,8 @@ final class Lane implements AutoCloseable {
     Lane(Map<String, String> options, long spillBytes) {
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
+        // The instance stores nothing that one query's internal error could damage for the others.
+        all.put("disable_database_invalidation", "true");
         database = new DuckDatabase(all);
         for (JavaFunction function : Engine.functions()) {
             database.register(new ScalarFunction(

@@ -62,10 +62,9 @@ final class Reads {
         pinned = null;
     }
 
-    /** The position of the last read, or null before the first. */
-    @Nullable
+    /** The position of the last read, or nothing before the first. */
     String lastPosition() {
-        return lastPosition < 0 ? null : Long.toString(lastPosition);
+        return lastPosition < 0 ? "" : Long.toString(lastPosition);
     }
 
     /** The snapshot whose schemas the next read will probably see, if that can be told without waiting. */

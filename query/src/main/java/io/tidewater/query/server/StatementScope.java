@@ -1,7 +1,9 @@
 package io.tidewater.query.server;
 
+import io.tidewater.base.Environment;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
+import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.Values;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.session.SessionSettings;
@@ -12,6 +14,7 @@ import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.StatusRows;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.table.access.Grants;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** What one statement sees besides mirrored rows: the system tables, and the functions that its session computes. */
 final class StatementScope {
     private static final long OWNER_OID = 10;
+    private static final Duration SLEEP_STEP = Duration.ofMillis(5);
 
     private final Shared shared;
     private final Client client;
@@ -81,6 +85,7 @@ final class StatementScope {
                     rows.add().with("oid", OWNER_OID + i).with("rolname", names.get(i));
                 }
             }
+            case "tidewater_sizes" -> new CatalogRows(namespace, grants, searchPath()).fillSizes(snapshot(), rows);
             default -> new CatalogRows(namespace, grants, searchPath()).fill(table.name(), rows);
         }
         return rows;
@@ -131,6 +136,7 @@ final class StatementScope {
                 settings.set(arguments.getFirst(), arguments.get(1), isTrue(arguments.get(2)));
                 yield settings.get(arguments.getFirst());
             }
+            case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);
@@ -144,9 +150,24 @@ final class StatementScope {
         if (name.equalsIgnoreCase(Reads.POSITION)) {
             return Long.toString(snapshot().position());
         }
-        return missingOk
-                ? client.settings().find(name).orElse(null)
-                : client.settings().get(name);
+        try {
+            return client.show(name);
+        } catch (PgException e) {
+            if (missingOk) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    private String sleep(double seconds) {
+        Environment environment = shared.context().environment();
+        long start = environment.nanoTime();
+        while (environment.nanoTime() - start < seconds * 1e9) {
+            reads.checkWanted();
+            environment.sleep(SLEEP_STEP);
+        }
+        return "";
     }
 
     private SearchPath searchPath() {

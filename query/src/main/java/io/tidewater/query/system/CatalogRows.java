@@ -8,6 +8,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
@@ -86,11 +87,21 @@ public final class CatalogRows {
                         .with("collcollate", "C")
                         .with("collctype", "C");
             }
+            case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
             case "pg_database" -> {
                 out.add().with("oid", 4).with("datname", "live");
                 out.add().with("oid", 5).with("datname", "applied");
             }
             default -> {}
+        }
+    }
+
+    /** The bytes of each table's target files. */
+    public void fillSizes(Snapshot snapshot, SystemRows out) {
+        for (TableSchema table : tables) {
+            out.add()
+                    .with("oid", Part.TABLE.oid(table))
+                    .with("bytes", snapshot.summary(table.id()).targetBytes());
         }
     }
 

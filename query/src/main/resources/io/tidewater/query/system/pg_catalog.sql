@@ -137,6 +137,7 @@ CREATE FUNCTION user() RETURNS name;
 CREATE FUNCTION current_setting(text) RETURNS text;
 CREATE FUNCTION current_setting(text, bool) RETURNS text;
 CREATE FUNCTION set_config(text, text, bool) RETURNS text;
+CREATE FUNCTION pg_sleep(float8) RETURNS text;
 CREATE FUNCTION pg_backend_pid() RETURNS int4;
 CREATE FUNCTION pg_cancel_backend(int4) RETURNS bool;
 CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool;
@@ -161,6 +162,17 @@ CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURNS text
 CREATE FUNCTION pg_get_expr(text, oid) RETURNS text RETURN $1;
 CREATE FUNCTION pg_get_expr(text, oid, bool) RETURNS text RETURN $1;
 CREATE FUNCTION pg_relation_is_publishable(oid) RETURNS bool RETURN false;
+CREATE TABLE pg_catalog.tidewater_sizes (oid oid, bytes int8);
+CREATE FUNCTION pg_table_size(regclass) RETURNS int8
+    RETURN (SELECT coalesce(max(bytes), 0) FROM pg_catalog.tidewater_sizes WHERE oid = $1::oid);
+CREATE FUNCTION pg_relation_size(regclass) RETURNS int8 RETURN pg_table_size($1);
+CREATE FUNCTION pg_total_relation_size(regclass) RETURNS int8 RETURN pg_table_size($1);
+CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (SELECT coalesce(sum(bytes), 0) FROM pg_catalog.tidewater_sizes);
+CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN 0;
+
+-- The catalog lists only what the user may read.
+CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool
+    RETURN upper($2) LIKE '%SELECT%' AND $1::oid IN (SELECT oid FROM pg_catalog.pg_class);
 CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2) = 'USAGE';
 CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2) = 'CONNECT';
 

@@ -67,7 +67,8 @@ class ReadsTest {
     void aRepeatableReadBlockIsFixedByItsFirstQueryAndSurvivesARollbackToASavepoint() throws SQLException {
         rows(live, "BEGIN ISOLATION LEVEL REPEATABLE READ");
         server.commitNumbers(20);
-        rows(live, "SELECT 1");
+        assertThat(rows(live, "SELECT current_setting('transaction_isolation')"))
+                .containsExactly("repeatable read");
         server.commitNumbers(30);
 
         rows(live, "SAVEPOINT s");

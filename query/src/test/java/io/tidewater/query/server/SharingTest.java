@@ -90,6 +90,7 @@ class SharingTest {
     void aTimeoutStopsAQueryAndLeavesTheSessionUsable() throws SQLException {
         rows(owner, "SET statement_timeout = 300");
         assertThat(failure(owner, RUNAWAY)).isEqualTo("57014");
+        assertThat(failure(owner, "SELECT pg_sleep(3600)")).isEqualTo("57014");
 
         rows(owner, "RESET statement_timeout");
         assertThat(rows(owner, "SELECT count(*) FROM numbers")).containsExactly("100000");
