@@ -107,7 +107,7 @@ final class Endpoints implements AutoCloseable {
 
     private S3Client client(S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
         return S3Client.builder()
-                .httpClient(http)
+                .httpClient(new AbsentKeys(http))
                 .region(Region.of(location.region()))
                 .credentialsProvider(credentials)
                 .endpointOverride(endpoint)

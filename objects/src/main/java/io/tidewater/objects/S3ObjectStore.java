@@ -168,6 +168,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private Optional<byte[]> fetch(S3Client client, String key, @Nullable String range) {
         try (ResponseInputStream<GetObjectResponse> body = client.getObject(request ->
                 request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
+            if (AbsentKeys.isAbsent(body.response().sdkHttpResponse())) {
+                return Optional.empty();
+            }
             byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
             ByteStreams.readFully(body, bytes);
             return Optional.of(bytes);
