@@ -120,7 +120,7 @@ public final class ApplyWorker {
         if (duty == Duty.LEAD) {
             return watch();
         }
-        return duty == Duty.RUN_JOBS && loaded ? jobs.step(versions.state().epoch(), false) : POLL.dividedBy(5);
+        return duty == Duty.RUN_JOBS && loaded ? jobs.step(versions.state().epoch(), false) : POLL;
     }
 
     private Duration watch() {

@@ -9,6 +9,7 @@ public enum Duty {
     /** Target files and feeds. */
     COMPACT_TABLES("compact the tables"),
     RUN_JOBS("run compactions"),
+    INDEX_KEYS("index keys"),
     CHECKPOINT("write a checkpoint"),
     /** Takes up requests to pause and resume. */
     OBEY("read requests to pause or resume"),

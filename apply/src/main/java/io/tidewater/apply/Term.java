@@ -11,6 +11,7 @@ import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.tables.Applier;
 import io.tidewater.apply.tables.JobRunner;
+import io.tidewater.apply.tables.KeyIndexer;
 import io.tidewater.apply.tables.TargetCompactor;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
@@ -34,6 +35,7 @@ final class Term {
     private final Applier applier;
     private final TargetCompactor tables;
     private final FeedCompactor feeds;
+    private final KeyIndexer indexer;
     private final Checkpointer checkpointer;
     private final Cleaner cleaner;
     private final OrphanSweeper sweeper;
@@ -55,6 +57,7 @@ final class Term {
         applier = new Applier(bench, committer, keys, vectors);
         tables = new TargetCompactor(bench, committer, applier, keys, vectors);
         feeds = new FeedCompactor(options.limits(), committer, merger, options.changesRetention());
+        indexer = new KeyIndexer(bench, committer, keys, vectors, options.interval());
         checkpointer = new Checkpointer(bench, committer);
         cleaner =
                 new Cleaner(bench, committer, metalog, versions, options.tablesRetention(), options.changesRetention());
@@ -80,6 +83,7 @@ final class Term {
             case COMPACT_TABLES -> compactTables();
             case RUN_JOBS ->
                 tables.hasPostedJobs() ? jobs.step(committer.state().epoch(), true) : POLL;
+            case INDEX_KEYS -> indexer.step();
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();
             case CLEAN -> clean();

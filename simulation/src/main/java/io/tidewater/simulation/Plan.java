@@ -23,7 +23,8 @@ record Plan(
         boolean threaded,
         double faultShare,
         double stallShare,
-        Duration meanGap) {
+        Duration meanGap,
+        Duration traffic) {
     static final UUID MIRROR = new UUID(1, 1);
     /** Long enough for a takeover and the cleanup after it. */
     static final Duration LONGEST_STALL = Duration.ofSeconds(14);
@@ -56,7 +57,8 @@ record Plan(
                 random.nextBoolean(),
                 pick(random, 0, 2, 10, 25) / 100.0,
                 pick(random, 0, 2, 10) / 1000.0,
-                Duration.ofSeconds(pick(random, 2, 4, 12)));
+                Duration.ofSeconds(pick(random, 2, 4, 12)),
+                Duration.ofSeconds(25));
     }
 
     ApplyOptions apply(String name) {

@@ -31,7 +31,6 @@ import java.util.random.RandomGenerator;
  * faults end, and the mirror must catch up and clean up by itself.
  */
 public final class Simulation {
-    private static final Duration TRAFFIC = Duration.ofSeconds(25);
     private static final Duration FRESH = Duration.ofSeconds(30);
     private static final Duration TIDY = Duration.ofMinutes(2);
     private static final Duration TICK = Duration.ofMillis(100);
@@ -42,7 +41,7 @@ public final class Simulation {
     private final RandomGenerator random;
     private final Plan plan;
     private final Scheduler scheduler = new Scheduler();
-    private final Source source = new Source();
+    private final Source source = new Source("model");
     private final Ledger ledger;
     private final Network network;
     private final Analysts analysts;
@@ -77,7 +76,7 @@ public final class Simulation {
         Traffic traffic = new Traffic(source, random);
         network.setShares(plan.faultShare(), plan.stallShare());
         Host operator = cluster.start("operator", this::operate);
-        while (scheduler.nanos() < TRAFFIC.toNanos()) {
+        while (scheduler.nanos() < plan.traffic().toNanos()) {
             if (random.nextBoolean()) {
                 traffic.step();
             }
@@ -146,7 +145,7 @@ public final class Simulation {
     /** Returns when every stall has ended, and every late request has arrived. */
     private void heal() {
         healthy = true;
-        network.setShares(0, 0);
+        network.heal();
         restartDead();
         while (scheduler.nanos() < network.troubledUntil()) {
             tick();

@@ -147,7 +147,7 @@ public final class SegmentMerger {
                 fileBytes,
                 file -> rewritten.add(store(table, Segment.Kind.REWRITES, file, outputs)));
         KeyMerge blocks = new KeyMerge(
-                encoding,
+                encoding::keys,
                 pass.inputs().map(segment -> read(inputs, segment, table)).toList());
 
         boolean continued = false;
@@ -214,7 +214,7 @@ public final class SegmentMerger {
         ParquetReader reader = ParquetReader.open(file, ByteSource.of(encoded.bytes(), 0));
         if (kind == Segment.Kind.REWRITES) {
             return new Segment(
-                    kind, file, keys.learnRewrites(table, file, reader).count(), Optional.empty());
+                    kind, file, keys.learnRewrites(table, file, reader).dead().count(), Optional.empty());
         }
         keys.learn(table, file, reader);
         return new Segment(kind, file, 0, Optional.empty());

@@ -10,14 +10,15 @@ import io.tidewater.table.key.Key;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
-import io.tidewater.table.metalog.SortedChanges;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.Mask;
 import java.util.Iterator;
@@ -37,7 +38,21 @@ public final class KeyCache {
 
     private record SpansOf(Extent file, int group) implements Name {}
 
-    private record DeadRowsOf(Extent file) implements Name {}
+    private record OutlineOf(Extent file) implements Name {}
+
+    private record PagesOf(Extent directory) implements Name {}
+
+    private record PageAt(Extent page) implements Name {}
+
+    private record Directory(List<KeyPage.Place> pages) {}
+
+    /**
+     * What a REWRITES segment's operations say about its rows.
+     *
+     * @param dead deletes, and all but the last row of each key
+     * @param fresh the rows of keys whose first change is an insert, and which so replace nothing
+     */
+    public record Outline(Mask dead, Mask fresh) {}
 
     private record Held(Object value, long bytes) {}
 
@@ -57,7 +72,7 @@ public final class KeyCache {
                 .build();
     }
 
-    /** How many row groups had to be read from the store. */
+    /** How many row groups and pages of key runs had to be read from the store. */
     public long groupsRead() {
         return groupsRead.sum();
     }
@@ -74,35 +89,78 @@ public final class KeyCache {
         }
     }
 
-    /** The same for a REWRITES segment. Returns the rows that it hides itself. */
-    public Mask learnRewrites(TableSchema table, DataFile file, ParquetReader reader) {
+    /** The same for a REWRITES segment. */
+    public Outline learnRewrites(TableSchema table, DataFile file, ParquetReader reader) {
         remember(table, file, reader.index());
         RoaringBitmap dead = new RoaringBitmap();
+        RoaringBitmap fresh = new RoaringBitmap();
         Optional<Key> lastKey = Optional.empty();
         for (RowGroup group : reader.index().rowGroups()) {
             Keys keys = group.readKeys(reader.source(), table);
             remember(new Group(file, group), keys);
-            if (lastKey.isPresent() && keys.compare(0, lastKey.get()) == 0) {
-                dead.add(group.firstRow() - 1);
-            }
             BytesVector operations = (BytesVector) group.read(reader.source(), ChangeColumns.OPERATION);
-            new SortedChanges(keys, operations).deadRows().forEach(row -> dead.add(group.firstRow() + row));
+            for (int index = 0; index < keys.size(); index++) {
+                int row = group.firstRow() + index;
+                Operation operation = ChangeColumns.operation(operations, index);
+                boolean repeats = index > 0
+                        ? keys.compare(index - 1, keys, index) == 0
+                        : lastKey.isPresent() && keys.compare(0, lastKey.get()) == 0;
+                if (repeats) {
+                    dead.add(row - 1);
+                }
+                if (repeats ? fresh.contains(row - 1) : operation == Operation.INSERT) {
+                    fresh.add(row);
+                }
+                if (operation == Operation.DELETE) {
+                    dead.add(row);
+                }
+            }
             lastKey = Optional.of(keys.key(keys.size() - 1));
         }
-        Mask mask = Mask.wrap(dead);
-        cache.put(new DeadRowsOf(Inputs.extent(file)), new Held(mask, mask.retainedBytes()));
-        return mask;
+        Outline outline = new Outline(Mask.wrap(dead), Mask.wrap(fresh));
+        cache.put(
+                new OutlineOf(Inputs.extent(file)),
+                new Held(
+                        outline,
+                        outline.dead().retainedBytes() + outline.fresh().retainedBytes()));
+        return outline;
     }
 
-    public Mask deadRows(TableSchema table, Segment segment) {
+    public Outline outline(TableSchema table, Segment segment) {
         DataFile file = segment.file();
         if (segment.deadRows() == 0) {
-            return Mask.NONE;
+            return new Outline(Mask.NONE, Mask.NONE);
         }
-        Held held = cache.getIfPresent(new DeadRowsOf(Inputs.extent(file)));
+        Held held = cache.getIfPresent(new OutlineOf(Inputs.extent(file)));
         return held != null
-                ? (Mask) held.value()
+                ? (Outline) held.value()
                 : learnRewrites(table, file, new Inputs(bench, Stream.of(file)).open(file));
+    }
+
+    /** The pages of these parts of a key run, in order. */
+    Stream<KeyPage.Place> places(List<KeyRun.Part> parts) {
+        return load(parts, part -> new PagesOf(part.directory()), Directory.class, part -> {
+                    Directory directory = new Directory(KeyPage.decodeDirectory(
+                            part.directory().object(), part.directory().read(bench.environment(), bench.store())));
+                    cache.put(
+                            new PagesOf(part.directory()),
+                            new Held(
+                                    directory,
+                                    part.directory().length()
+                                            + 200L * directory.pages().size()));
+                    return directory;
+                })
+                .stream()
+                .flatMap(directory -> directory.pages().stream());
+    }
+
+    List<KeyPage> pages(List<KeyPage.Place> places) {
+        return load(places, place -> new PageAt(place.extent()), KeyPage.class, place -> {
+            groupsRead.increment();
+            KeyPage page = KeyPage.decode(place.extent().read(bench.environment(), bench.store()));
+            cache.put(new PageAt(place.extent()), new Held(page, page.retainedBytes()));
+            return page;
+        });
     }
 
     /** The row groups of the files, in order. */

@@ -1,13 +1,12 @@
 package io.tidewater.apply.keys;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -18,7 +17,7 @@ public record KeySpans(Keys starts, int[] lengths, int[] firstRows) {
     /** Receives the part of a span that matched. */
     @FunctionalInterface
     public interface Matches {
-        void accept(int span, int firstRow, int count);
+        void accept(int span, int firstRow, int firstProbeRow, int count);
     }
 
     /** From sorted keys in the rows from {@code firstRow}. Of equal keys only the last, which alone can be live, is kept. */
@@ -91,7 +90,8 @@ public record KeySpans(Keys starts, int[] lengths, int[] firstRows) {
             long spanLeft = lengths[span] - intoSpan;
             long probeLeft = probes.lengths[probe] - intoProbe;
             if (spanLeft > 0 && probeLeft > 0) {
-                matches.accept(span, firstRows[span] + (int) intoSpan, (int) Math.min(spanLeft, probeLeft));
+                matches.accept(span, firstRows[span] + (int) intoSpan, probes.firstRows[probe] + (int) intoProbe, (int)
+                        Math.min(spanLeft, probeLeft));
             }
             if (spanLeft <= probeLeft) {
                 span++;
@@ -103,35 +103,54 @@ public record KeySpans(Keys starts, int[] lengths, int[] firstRows) {
 
     /** The keys in the given rows, or in all others. */
     public KeySpans select(RoaringBitmap rows, boolean given) {
-        IntStream.Builder spans = IntStream.builder();
-        IntStream.Builder partRows = IntStream.builder();
-        IntStream.Builder partLengths = IntStream.builder();
-        int lastRow = size() == 0 ? 0 : firstRows[size() - 1] + lengths[size() - 1];
-        int base = size() == 0 ? 0 : firstRows[0];
-        BitSet chosen = new BitSet();
-        rows.forEachInRange(base, lastRow - base, row -> chosen.set(row - base));
-        if (!given) {
-            chosen.flip(0, lastRow - base);
-        }
+        Parts parts = new Parts(this);
         for (int span = 0; span < size(); span++) {
-            int end = firstRows[span] - base + lengths[span];
-            for (int row = firstRows[span] - base; row < end; row++) {
-                int start = row;
-                while (row < end && chosen.get(row)) {
-                    row++;
+            parts.add(span, rows, given);
+        }
+        return parts.spans();
+    }
+
+    /** Collects parts of spans, in order. */
+    static final class Parts {
+        private final KeySpans whole;
+        private final ImmutableIntArray.Builder origins = ImmutableIntArray.builder();
+        private final ImmutableIntArray.Builder firstRows = ImmutableIntArray.builder();
+        private final ImmutableIntArray.Builder lengths = ImmutableIntArray.builder();
+
+        Parts(KeySpans whole) {
+            this.whole = whole;
+        }
+
+        /** Adds the parts of a span that lie in the given rows, or in all others. */
+        void add(int span, RoaringBitmap rows, boolean given) {
+            int end = whole.firstRows[span] + whole.lengths[span];
+            for (int row = whole.firstRows[span], next; row < end; row = next) {
+                boolean inside = rows.contains(row);
+                if (inside ? rows.contains(row, end) : !rows.intersects(row, end)) {
+                    next = end;
+                } else {
+                    next = (int) (inside ? rows.nextAbsentValue(row) : rows.nextValue(row));
                 }
-                if (row > start) {
-                    spans.add(span);
-                    partRows.add(base + start);
-                    partLengths.add(row - start);
+                if (inside == given) {
+                    origins.add(span);
+                    firstRows.add(row);
+                    lengths.add(next - row);
                 }
             }
         }
-        int[] origins = spans.build().toArray();
-        int[] newRows = partRows.build().toArray();
-        int[] steps = new int[origins.length];
-        Arrays.setAll(steps, part -> newRows[part] - firstRows[origins[part]]);
-        return new KeySpans(
-                starts.take(origins).plus(steps), partLengths.build().toArray(), newRows);
+
+        /** The span that each part comes from. */
+        int[] origins() {
+            return origins.build().toArray();
+        }
+
+        KeySpans spans() {
+            int[] spans = origins();
+            int[] rows = firstRows.build().toArray();
+            int[] steps = new int[spans.length];
+            Arrays.setAll(steps, part -> rows[part] - whole.firstRows[spans[part]]);
+            return new KeySpans(
+                    whole.starts.take(spans).plus(steps), lengths.build().toArray(), rows);
+        }
     }
 }

@@ -4,102 +4,194 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Inputs;
-import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Masks;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Finds rows by key in the files of one table. It reads only the row groups whose key range holds a key that it seeks,
- * and each of them once for as many keys as fit in memory.
+ * Finds rows by key in the files of one table.
+ *
+ * <p>It looks first in the files that no key run covers, which are the recent ones and those with tight ranges. It reads
+ * only the row groups whose range holds a key that it seeks, and each once for as many keys as fit in memory. A key has
+ * one live row at most, so only the keys that are still missing go on to the key runs, largest first.
  */
 public final class RowFinder {
+    private static final int PAGES_AT_ONCE = 256;
+
     /** The keys in some rows of a file, to be found in the files whose ids are below {@code beforeId}. */
     public record Sought(DataFile file, RoaringBitmap rows, long beforeId) {}
 
-    private record Probes(KeySpans keys, long beforeId) {
-        boolean mayMatch(long fileId, KeyRange range) {
-            return fileId < beforeId && keys.mayOverlap(range);
-        }
-    }
+    private record Probes(KeySpans keys, long beforeId) {}
 
+    /** Consecutive rows of a file that have the keys in consecutive rows of the probes with this index. */
+    private record Hit(long fileId, int row, int probes, int probeRow, int count) {}
+
+    private final Workbench bench;
     private final KeyCache cache;
-    private final Limits limits;
+    private final DeleteVectors vectors;
     private final TableSchema table;
+    private final Map<Long, TargetFile> files;
+    private final List<KeyRun> runs;
 
-    public RowFinder(KeyCache cache, Limits limits, TableSchema table) {
+    public RowFinder(
+            Workbench bench,
+            KeyCache cache,
+            DeleteVectors vectors,
+            TableSchema table,
+            Map<Long, TargetFile> files,
+            Collection<KeyRun> runs) {
+        this.bench = bench;
         this.cache = cache;
-        this.limits = limits;
+        this.vectors = vectors;
         this.table = table;
+        this.files = files;
+        this.runs = runs.stream()
+                .sorted(Comparator.comparingLong(KeyRun::bytes).reversed())
+                .toList();
     }
 
-    /** Adds the rows that have these keys, deleted ones included, to {@code found}, by file id. */
-    public void find(List<Sought> sought, Collection<TargetFile> files, Map<Long, RoaringBitmap> found) {
+    /** Adds the live rows that have these keys, and perhaps deleted ones, to {@code found}, by file id. */
+    public void find(List<Sought> sought, Map<Long, RoaringBitmap> found) {
+        long budget = bench.limits().taskBytes() / 2;
         List<Probes> batch = new ArrayList<>();
         long bytes = 0;
         for (Sought source : sought) {
-            boolean whole = source.rows().getCardinality() == source.file().rows();
             List<KeyCache.Group> groups = cache.groups(table, List.of(source.file()))
                     .filter(group -> source.rows()
                             .intersects(group.rows().firstRow(), group.rows().endRow()))
                     .toList();
             List<KeySpans> parts = new ArrayList<>();
             for (Iterator<KeySpans> all = cache.spans(table, groups); all.hasNext(); ) {
-                parts.add(whole ? all.next() : all.next().select(source.rows(), true));
+                parts.add(all.next().select(source.rows(), true));
                 bytes += parts.getLast().retainedBytes();
-                if (bytes >= limits.taskBytes() / 2 || !all.hasNext()) {
+                if (bytes >= budget || !all.hasNext()) {
                     batch.add(new Probes(KeySpans.concat(parts), source.beforeId()));
                     parts.clear();
                 }
-                if (bytes >= limits.taskBytes() / 2) {
-                    search(batch, files, found);
+                if (bytes >= budget) {
+                    search(batch, found);
                     batch.clear();
                     bytes = 0;
                 }
             }
         }
         if (!batch.isEmpty()) {
-            search(batch, files, found);
+            search(batch, found);
         }
     }
 
-    private void search(List<Probes> batch, Collection<TargetFile> files, Map<Long, RoaringBitmap> found) {
-        List<TargetFile> candidates = files.stream()
-                .filter(file -> anyMayMatch(batch, file.id(), file.file().keys()))
+    private void search(List<Probes> batch, Map<Long, RoaringBitmap> found) {
+        List<Hit> hits = new ArrayList<>();
+        Consumer<Hit> note = hit -> {
+            found.computeIfAbsent(hit.fileId(), _ -> new RoaringBitmap())
+                    .add(hit.row(), (long) hit.row() + hit.count());
+            if (!runs.isEmpty()) {
+                hits.add(hit);
+            }
+        };
+        searchFiles(batch, note);
+        List<Probes> missing = batch;
+        for (KeyRun run : runs) {
+            missing = withoutLive(missing, hits);
+            hits.clear();
+            searchRun(run, missing, note);
+        }
+    }
+
+    private void searchFiles(List<Probes> batch, Consumer<Hit> note) {
+        Set<Long> covered = runs.stream().flatMap(run -> run.fileIds().stream()).collect(Collectors.toSet());
+        List<TargetFile> candidates = files.values().stream()
+                .filter(file -> !covered.contains(file.id())
+                        && mayMatch(batch, file.id(), file.file().keys()))
                 .toList();
         Map<Extent, Long> ids = new HashMap<>();
         candidates.forEach(file -> ids.put(Inputs.extent(file.file()), file.id()));
         ToLongFunction<KeyCache.Group> fileId = group -> requireNonNull(ids.get(Inputs.extent(group.file())));
         List<KeyCache.Group> groups = cache.groups(table, Lists.transform(candidates, TargetFile::file))
-                .filter(group -> anyMayMatch(
-                        batch, fileId.applyAsLong(group), group.rows().keys()))
+                .filter(group ->
+                        mayMatch(batch, fileId.applyAsLong(group), group.rows().keys()))
                 .toList();
         Iterator<KeySpans> all = cache.spans(table, groups);
         for (KeyCache.Group group : groups) {
             long id = fileId.applyAsLong(group);
-            KeySpans spans = all.next();
-            for (Probes probes : batch) {
-                if (id < probes.beforeId()) {
-                    spans.forEachMatch(
-                            probes.keys(),
-                            (_, row, count) -> found.computeIfAbsent(id, _ -> new RoaringBitmap())
-                                    .add(row, (long) row + count));
-                }
+            match(all.next(), _ -> id, batch, note);
+        }
+    }
+
+    private void searchRun(KeyRun run, List<Probes> batch, Consumer<Hit> note) {
+        List<KeyRun.Part> parts = run.parts().stream()
+                .filter(part -> mayMatch(batch, 0, part.keys()))
+                .toList();
+        for (List<KeyPage.Place> wave : Lists.partition(
+                cache.places(parts)
+                        .filter(place -> mayMatch(batch, 0, place.keys()))
+                        .toList(),
+                PAGES_AT_ONCE)) {
+            for (KeyPage page : cache.pages(wave)) {
+                match(page.spans(), span -> page.fileIds()[span], batch, hit -> {
+                    if (files.containsKey(hit.fileId())) {
+                        note.accept(hit);
+                    }
+                });
             }
         }
     }
 
-    private static boolean anyMayMatch(List<Probes> batch, long fileId, KeyRange range) {
-        return batch.stream().anyMatch(probes -> probes.mayMatch(fileId, range));
+    private static void match(KeySpans spans, IntToLongFunction fileOfSpan, List<Probes> batch, Consumer<Hit> note) {
+        for (int i = 0; i < batch.size(); i++) {
+            int index = i;
+            spans.forEachMatch(batch.get(index).keys(), (span, row, probeRow, count) -> {
+                long id = fileOfSpan.applyAsLong(span);
+                if (id < batch.get(index).beforeId()) {
+                    note.accept(new Hit(id, row, index, probeRow, count));
+                }
+            });
+        }
+    }
+
+    private List<Probes> withoutLive(List<Probes> batch, List<Hit> hits) {
+        List<Long> ids = hits.stream().map(Hit::fileId).distinct().toList();
+        Map<Long, Mask> deleted = Masks.of(bench, vectors, Lists.transform(ids, files::get));
+        List<RoaringBitmap> settled =
+                batch.stream().map(_ -> new RoaringBitmap()).toList();
+        for (Hit hit : hits) {
+            RoaringBitmap dead = requireNonNull(deleted.get(hit.fileId())).bitmap();
+            for (int i = 0; i < hit.count(); i++) {
+                if (!dead.contains(hit.row() + i)) {
+                    settled.get(hit.probes()).add(hit.probeRow() + i);
+                }
+            }
+        }
+        return IntStream.range(0, batch.size())
+                .mapToObj(i -> new Probes(
+                        batch.get(i).keys().select(settled.get(i), false),
+                        batch.get(i).beforeId()))
+                .toList();
+    }
+
+    private static boolean mayMatch(List<Probes> batch, long fileId, KeyRange range) {
+        return batch.stream()
+                .anyMatch(probes -> fileId < probes.beforeId() && probes.keys().mayOverlap(range));
     }
 }

@@ -23,6 +23,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Span;
@@ -31,6 +32,7 @@ import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -120,24 +122,27 @@ public final class Applier {
         for (Step step : stretch.steps()) {
             switch (step) {
                 case Truncation _ -> {
-                    edit.files().forEach(file -> edit.remove(file.id()));
+                    edit.files().keySet().forEach(edit::remove);
                     sought.clear();
                 }
                 case Segment segment -> {
                     DataFile file = segment.file();
-                    Mask dead = keys.deadRows(table, segment);
+                    KeyCache.Outline outline = keys.outline(table, segment);
                     if (segment.kind() == Segment.Kind.REWRITES) {
-                        sought.add(
-                                new RowFinder.Sought(file, RoaringBitmap.bitmapOfRange(0, file.rows()), edit.nextId()));
+                        sought.add(new RowFinder.Sought(
+                                file, RoaringBitmap.flip(outline.fresh().bitmap(), 0L, file.rows()), edit.nextId()));
                     }
                     edit.add(
                             file,
-                            dead,
+                            outline.dead(),
                             new Lineage(0, segment.kind(), segment.firstPosition(), segment.lastPosition(), now, now));
                 }
             }
         }
-        new RowFinder(keys, bench.limits(), table).find(sought, edit.files(), edit.hidden());
+        Collection<KeyRun> runs = state.tables().containsKey(table.id())
+                ? state.table(table.id()).keyRuns().values()
+                : List.of();
+        new RowFinder(bench, keys, vectors, table, edit.files(), runs).find(sought, edit.hidden());
         return edit.settle(bench);
     }
 
@@ -174,8 +179,8 @@ public final class Applier {
             }
             survivors += live;
         }
-        new RowFinder(keys, bench.limits(), table.schema()).find(sought, edit.addedFiles(), edit.hidden());
-        long carried = edit.settle(bench).addedFiles().stream()
+        new RowFinder(bench, keys, vectors, table.schema(), edit.addedFiles(), List.of()).find(sought, edit.hidden());
+        long carried = edit.settle(bench).addedFiles().values().stream()
                 .mapToLong(TargetFile::liveRows)
                 .sum();
         checkState(

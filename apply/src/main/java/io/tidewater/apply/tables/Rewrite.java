@@ -55,7 +55,7 @@ record Rewrite(TableSchema table, List<TargetFile> inputs) {
                         run.files().iterator(),
                         file -> liveRows(files.open(file.file()), vectors.mask(file.deletes())))))
                 .toList();
-        new KeyMerge(KeyEncoding.of(table), streams).forEachRemaining(writer::append);
+        new KeyMerge(KeyEncoding.of(table)::keys, streams).forEachRemaining(writer::append);
         writer.endFile();
         return new Result(this, placed);
     }

@@ -18,7 +18,6 @@ import java.util.Set;
  */
 final class RewritePlanner {
     private static final int SMALLEST_BYTES = 4096;
-    private static final int LARGEST_JOB_FILES = 64;
 
     private final Limits limits;
 
@@ -37,7 +36,7 @@ final class RewritePlanner {
                     runs.stream().filter(run -> run.lineage().kind() == kind).toList();
             for (List<Run> free : Tiers.stretches(
                     ofKind,
-                    run -> run.liveBytes() <= largestRun()
+                    run -> run.liveBytes() <= limits.largestRunBytes()
                             && run.files().stream().noneMatch(file -> busy.contains(file.id())))) {
                 Tiers.ripe(free, Run::liveBytes, SMALLEST_BYTES, limits.fanIn())
                         .forEach(ripe -> choose(ripe, nowMillis, jobs));
@@ -53,10 +52,6 @@ final class RewritePlanner {
             }
         }
         return jobs.stream().map(files -> new Rewrite(table.schema(), files)).toList();
-    }
-
-    private long largestRun() {
-        return (long) limits.fileBytes() * LARGEST_JOB_FILES / limits.fanIn();
     }
 
     private void choose(List<Run> ripe, long nowMillis, List<List<TargetFile>> jobs) {

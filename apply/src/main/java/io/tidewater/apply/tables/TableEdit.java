@@ -2,7 +2,7 @@ package io.tidewater.apply.tables;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.state.Change;
@@ -13,8 +13,6 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,29 +23,27 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** What one version does to the files of one table. */
 final class TableEdit {
+    /** New files are numbered from here until they are published. */
+    private static final long NEW_IDS = 1L << 62;
+
     private final int tableId;
-    private final TreePMap<Long, TargetFile> existing;
     private final DeleteVectors vectors;
     private final Map<Long, RoaringBitmap> hidden = new TreeMap<>();
-    /** New files are numbered from {@link #NEW_IDS} until they are published. */
     private TreePMap<Long, TargetFile> files;
 
     private final Set<Long> removed = new TreeSet<>();
     private final Map<Long, Mask> deleted = new TreeMap<>();
     private long nextId = NEW_IDS;
 
-    private static final long NEW_IDS = 1L << 62;
-
     TableEdit(MirrorState state, int tableId, DeleteVectors vectors) {
         this.tableId = tableId;
         this.vectors = vectors;
-        existing = state.tables().containsKey(tableId) ? state.table(tableId).files() : TreePMap.empty();
-        files = existing;
+        files = state.tables().containsKey(tableId) ? state.table(tableId).files() : TreePMap.empty();
     }
 
     /** The files as they stand now. */
-    Collection<TargetFile> files() {
-        return files.values();
+    Map<Long, TargetFile> files() {
+        return files;
     }
 
     /** Above the id of every file so far. */
@@ -55,8 +51,8 @@ final class TableEdit {
         return nextId;
     }
 
-    Collection<TargetFile> addedFiles() {
-        return files.tailMap(NEW_IDS, true).values();
+    Map<Long, TargetFile> addedFiles() {
+        return files.tailMap(NEW_IDS, true);
     }
 
     /** Rows to delete, by file id. Some may be deleted already. */
@@ -88,13 +84,9 @@ final class TableEdit {
         List<TargetFile> touched = hidden.keySet().stream()
                 .map(id -> requireNonNull(files.get(id)))
                 .toList();
-        Iterator<Mask> masks = (touched.stream()
-                                .anyMatch(file -> file.deletes().stored().isPresent())
-                        ? bench.request(touched, file -> vectors.mask(file.deletes()))
-                        : Lists.transform(touched, file -> file.deletes().recent()))
-                .iterator();
+        Map<Long, Mask> masks = Masks.of(bench, vectors, touched);
         for (TargetFile file : touched) {
-            Mask rows = Mask.wrap(requireNonNull(hidden.remove(file.id()))).minus(masks.next());
+            Mask rows = Mask.wrap(requireNonNull(hidden.remove(file.id()))).minus(requireNonNull(masks.get(file.id())));
             if (rows.count() == file.liveRows()) {
                 remove(file.id());
             } else if (file.id() >= NEW_IDS) {
@@ -103,7 +95,7 @@ final class TableEdit {
                 deleted.put(file.id(), rows);
             }
         }
-        addedFiles().stream().filter(file -> file.liveRows() == 0).forEach(file -> remove(file.id()));
+        addedFiles().values().stream().filter(file -> file.liveRows() == 0).forEach(file -> remove(file.id()));
         return this;
     }
 
@@ -115,7 +107,7 @@ final class TableEdit {
             edit.removed.forEach(id -> changes.add(new Change.FileRemoved(edit.tableId, id)));
             edit.deleted.forEach((id, rows) -> changes.add(new Change.RowsDeleted(edit.tableId, id, rows)));
             long shift = base - NEW_IDS;
-            for (TargetFile file : edit.addedFiles()) {
+            for (TargetFile file : edit.addedFiles().values()) {
                 Lineage lineage = file.lineage().inRun(file.lineage().run() + shift);
                 changes.add(new Change.FileAdded(
                         edit.tableId, new TargetFile(file.id() + shift, file.file(), file.deletes(), lineage)));

@@ -33,6 +33,11 @@ public record Limits(
         return new Limits(parallelism, taskBytes, 24_000_000, fileBytes, MB, 8, heapBytes / 4, 2048, 64);
     }
 
+    /** Runs of files larger than this are not merged again. Key runs stand in for that. */
+    public long largestRunBytes() {
+        return (long) fileBytes * fanIn;
+    }
+
     /** A file at least this large is not rewritten merely to have fewer files. */
     public int settledBytes() {
         return fileBytes / 8;

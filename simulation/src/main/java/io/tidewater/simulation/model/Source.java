@@ -21,11 +21,16 @@ public final class Source {
 
     private record LogRecord(Transaction transaction, Consumer<ChangeSink> deliver) {}
 
+    private final String identity;
     private final List<LogRecord> log = new ArrayList<>();
     private final NavigableMap<Long, TreePMap<Integer, Table>> history = new TreeMap<>(Map.of(0L, TreePMap.empty()));
     private long transactions;
     private long released;
     private long term;
+
+    public Source(String identity) {
+        this.identity = identity;
+    }
 
     static long commitTime(long position) {
         return 1000 * position;
@@ -100,7 +105,7 @@ public final class Source {
                             id,
                             position,
                             commitTime(position),
-                            () -> new SourceCursor("model", position, ~position, ""))));
+                            () -> new SourceCursor(identity, position, ~position, ""))));
         }
 
         public void rollBack() {
@@ -121,6 +126,9 @@ public final class Source {
 
         @Override
         public void resume(Optional<SourceCursor> published) {
+            if (published.isPresent() && !published.get().identity().equals(identity)) {
+                throw new UserError("The bucket mirrors another database.");
+            }
             resumedAfter = published.map(SourceCursor::position).orElse(0L);
             if (resumedAfter < released) {
                 throw new UserError("The log after position %d is gone.".formatted(resumedAfter));

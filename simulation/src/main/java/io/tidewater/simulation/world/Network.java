@@ -9,13 +9,12 @@ import java.util.random.RandomGenerator;
 
 /** What befalls requests to the store: delays before and after each takes effect, stalls, errors and late arrivals. */
 public final class Network {
-    private static final int MOST_LATENCY_MILLIS = 20;
-
     private final Scheduler scheduler;
     private final ObjectStore store;
     private final RandomGenerator random;
     private final Duration longestStall;
     private final List<FaultyStore> clients = new ArrayList<>();
+    private int mostLatencyMillis = 20;
     private double faultShare;
     private double stallShare;
     private long troubledUntil;
@@ -25,6 +24,12 @@ public final class Network {
         this.store = store;
         this.random = random;
         this.longestStall = longestStall;
+    }
+
+    /** Without faults and almost without delay, since a host without threads sends one by one what a node sends at once. */
+    public void heal() {
+        setShares(0, 0);
+        mostLatencyMillis = 3;
     }
 
     public void setShares(double faults, double stalls) {
@@ -73,7 +78,7 @@ public final class Network {
     }
 
     private void travel(Host host, FaultyStore.Verb verb) {
-        Duration delay = Duration.ofMillis(random.nextInt(1, MOST_LATENCY_MILLIS));
+        Duration delay = Duration.ofMillis(random.nextInt(1, mostLatencyMillis));
         // Most requests are polls, and the harm is done around writes.
         if (random.nextDouble() < (verb == FaultyStore.Verb.GET ? stallShare / 8 : stallShare)) {
             if (random.nextBoolean()) {

@@ -90,6 +90,11 @@ record FixedKeys(long[][] words) implements Keys {
         return map(word -> word.slice(from, to));
     }
 
+    @Override
+    public List<ColumnVector> vectors() {
+        return Arrays.stream(words).<ColumnVector>map(LongVector::of).toList();
+    }
+
     private Keys map(Function<LongVector, LongVector> change) {
         long[][] changed = new long[words.length][];
         Arrays.setAll(changed, w -> change.apply(LongVector.of(words[w])).values());

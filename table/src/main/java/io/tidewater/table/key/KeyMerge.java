@@ -5,24 +5,23 @@ import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges streams of blocks, each sorted by key, into one. Of rows with equal keys, those of earlier streams come first.
  * It holds one block of each stream. The rows of one key may straddle two of the blocks that it returns.
- *
- * <p>To learn where each row went, add a column with its origin to the blocks going in.
  */
 public final class KeyMerge extends AbstractIterator<RowBlock> {
-    private final KeyEncoding encoding;
+    private final Function<RowBlock, Keys> keysOf;
     private final List<Iterator<RowBlock>> streams;
     private final @Nullable Head[] heads;
 
     /** A stream's current block, of which the rows before {@code next} have been returned. */
     private record Head(RowBlock block, Keys keys, Key last, int next) {}
 
-    public KeyMerge(KeyEncoding encoding, List<? extends Iterator<RowBlock>> streams) {
-        this.encoding = encoding;
+    public KeyMerge(Function<RowBlock, Keys> keysOf, List<? extends Iterator<RowBlock>> streams) {
+        this.keysOf = keysOf;
         this.streams = List.copyOf(streams);
         this.heads = new Head[streams.size()];
     }
@@ -55,14 +54,14 @@ public final class KeyMerge extends AbstractIterator<RowBlock> {
             }
         }
         RowBlock joined = RowBlock.concat(parts);
-        return parts.size() == 1 ? joined : joined.take(KeyOrder.sort(encoding.keys(joined)));
+        return parts.size() == 1 ? joined : joined.take(KeyOrder.sort(keysOf.apply(joined)));
     }
 
     private @Nullable Head fill(int index) {
         while (heads[index] == null && streams.get(index).hasNext()) {
             RowBlock block = streams.get(index).next();
             if (block.size() > 0) {
-                Keys keys = encoding.keys(block);
+                Keys keys = keysOf.apply(block);
                 heads[index] = new Head(block, keys, keys.key(keys.size() - 1), 0);
             }
         }

@@ -2,6 +2,7 @@ package io.tidewater.table.key;
 
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
 import java.util.List;
 
 /**
@@ -34,6 +35,17 @@ public sealed interface Keys permits FixedKeys, VariableKeys {
     Keys slice(int from, int to);
 
     long retainedBytes();
+
+    /** The form in which the keys are held, which {@link #of} takes back. */
+    List<ColumnVector> vectors();
+
+    static Keys of(List<ColumnVector> vectors) {
+        return vectors.getFirst() instanceof BytesVector encoded
+                ? new VariableKeys(encoded)
+                : new FixedKeys(vectors.stream()
+                        .map(word -> ((LongVector) word).values())
+                        .toArray(long[][]::new));
+    }
 
     /** The first row whose key is at least the given one, or {@link #size}. */
     default int lowerBound(Key key) {

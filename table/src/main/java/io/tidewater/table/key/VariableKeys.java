@@ -2,7 +2,9 @@ package io.tidewater.table.key;
 
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
 import java.util.Arrays;
+import java.util.List;
 
 /** Keys with a text or binary column, each held as its encoded bytes. */
 record VariableKeys(BytesVector encoded) implements Keys {
@@ -83,5 +85,10 @@ record VariableKeys(BytesVector encoded) implements Keys {
     @Override
     public long retainedBytes() {
         return encoded.retainedBytes();
+    }
+
+    @Override
+    public List<ColumnVector> vectors() {
+        return List.of(encoded);
     }
 }

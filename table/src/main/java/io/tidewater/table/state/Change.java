@@ -33,6 +33,10 @@ public sealed interface Change {
     /** The items up to the one numbered {@code last} leave the feed. */
     record FeedExpired(int tableId, long last) implements Change {}
 
+    record KeyRunAdded(int tableId, KeyRun run) implements Change {}
+
+    record KeyRunRemoved(int tableId, long runId) implements Change {}
+
     record Controlled(Control control) implements Change {}
 
     /** Condemns objects that the state does not use. Those that it stops using are condemned without a word. */

@@ -20,7 +20,9 @@ final class ChangeCodec {
         FEED_EXPIRED,
         CONTROLLED,
         CONDEMN,
-        DELETED
+        DELETED,
+        KEY_RUN_ADDED,
+        KEY_RUN_REMOVED
     }
 
     private ChangeCodec() {}
@@ -39,6 +41,8 @@ final class ChangeCodec {
             case Change.FeedMerged(int table, long first, long last, List<Feed.Item> items) ->
                 start(out, Tag.FEED_MERGED, table, first, last).writeList(items, item -> item.writeTo(out));
             case Change.FeedExpired(int table, long last) -> start(out, Tag.FEED_EXPIRED, table, last);
+            case Change.KeyRunAdded(int table, KeyRun run) -> run.writeTo(start(out, Tag.KEY_RUN_ADDED, table));
+            case Change.KeyRunRemoved(int table, long run) -> start(out, Tag.KEY_RUN_REMOVED, table, run);
             case Change.Controlled(Control control) ->
                 start(out, Tag.CONTROLLED, control.request()).writeBoolean(control.paused());
             case Change.Condemn(List<String> objects) -> start(out, Tag.CONDEMN).writeList(objects, out::writeString);
@@ -60,6 +64,8 @@ final class ChangeCodec {
                 new Change.FeedMerged(
                         in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readList(() -> Feed.Item.readFrom(in)));
             case FEED_EXPIRED -> new Change.FeedExpired(in.readVarInt(), in.readVarLong());
+            case KEY_RUN_ADDED -> new Change.KeyRunAdded(in.readVarInt(), KeyRun.readFrom(in));
+            case KEY_RUN_REMOVED -> new Change.KeyRunRemoved(in.readVarInt(), in.readVarLong());
             case CONTROLLED -> new Change.Controlled(new Control(in.readVarLong(), in.readBoolean()));
             case CONDEMN -> new Change.Condemn(in.readList(in::readString));
             case DELETED -> new Change.Deleted(in.readVarLong());

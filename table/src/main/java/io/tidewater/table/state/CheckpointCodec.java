@@ -83,6 +83,7 @@ public final class CheckpointCodec {
         out.writeList(table.files().values(), file -> file.writeTo(out));
         out.writeVarLong(table.feed().oldestPosition());
         writeNumbered(out, table.feed().items(), item -> item.writeTo(out));
+        out.writeList(table.keyRuns().values(), run -> run.writeTo(out));
     }
 
     private static TableState readTable(ByteInput in) {
@@ -95,7 +96,8 @@ public final class CheckpointCodec {
                 copying,
                 index(files, TargetFile::id),
                 files.stream().mapToLong(TargetFile::liveRows).sum(),
-                feed);
+                feed,
+                index(in.readList(() -> KeyRun.readFrom(in)), KeyRun::id));
     }
 
     private static <V> void writeNumbered(ByteOutput out, TreePMap<Long, V> values, Consumer<V> write) {

@@ -1,6 +1,7 @@
 package io.tidewater.table.state;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
@@ -121,6 +122,15 @@ final class Fold {
                 replaceDeletes(table, table(table).file(id), new Deletes(Optional.of(vector), Mask.NONE), 0);
             case Change.FeedMerged merged -> mergeFeed(merged);
             case Change.FeedExpired(int table, long last) -> expireFeed(table(table), last);
+            case Change.KeyRunAdded(int table, KeyRun run) -> {
+                checkState(!table(table).keyRuns().containsKey(run.id()), "File %s is in a key run already", run.id());
+                put(table(table).with(table(table).keyRuns().plus(run.id(), run)));
+                count(run.objects(), 1);
+            }
+            case Change.KeyRunRemoved(int table, long id) -> {
+                count(requireNonNull(table(table).keyRuns().get(id)).objects(), -1);
+                put(table(table).with(table(table).keyRuns().minus(id)));
+            }
             case Change.Controlled(Control requested) -> control = requested;
             case Change.Condemn(List<String> objects) -> count(objects.stream(), 0);
             case Change.Deleted(long version) ->

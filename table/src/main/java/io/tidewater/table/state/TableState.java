@@ -2,6 +2,7 @@ package io.tidewater.table.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.tidewater.table.schema.TableSchema;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
@@ -14,9 +15,15 @@ import org.pcollections.TreePMap;
  * @param liveRows how many rows the table has
  */
 public record TableState(
-        TableSchema schema, boolean copying, TreePMap<Long, TargetFile> files, long liveRows, Feed feed) {
+        TableSchema schema,
+        boolean copying,
+        TreePMap<Long, TargetFile> files,
+        long liveRows,
+        Feed feed,
+        TreePMap<Long, KeyRun> keyRuns) {
     static TableState created(TableSchema schema, long position) {
-        return new TableState(schema, false, TreePMap.empty(), 0, new Feed(position, TreePMap.empty()));
+        return new TableState(
+                schema, false, TreePMap.empty(), 0, new Feed(position, TreePMap.empty()), TreePMap.empty());
     }
 
     public int id() {
@@ -28,11 +35,15 @@ public record TableState(
     }
 
     TableState with(TableSchema newSchema, boolean nowCopying) {
-        return new TableState(newSchema, nowCopying, files, liveRows, feed);
+        return new TableState(newSchema, nowCopying, files, liveRows, feed, keyRuns);
     }
 
     TableState with(Feed newFeed) {
-        return new TableState(schema, copying, files, liveRows, newFeed);
+        return new TableState(schema, copying, files, liveRows, newFeed, keyRuns);
+    }
+
+    TableState with(TreePMap<Long, KeyRun> newRuns) {
+        return new TableState(schema, copying, files, liveRows, feed, newRuns);
     }
 
     /** Adds the file, or replaces the one with its id. */
@@ -43,17 +54,19 @@ public record TableState(
                 copying,
                 files.plus(file.id(), file),
                 liveRows + file.liveRows() - (old == null ? 0 : old.liveRows()),
-                feed);
+                feed,
+                keyRuns);
     }
 
     TableState without(TargetFile file) {
-        return new TableState(schema, copying, files.minus(file.id()), liveRows - file.liveRows(), feed);
+        return new TableState(schema, copying, files.minus(file.id()), liveRows - file.liveRows(), feed, keyRuns);
     }
 
     /** Each object once for each use. */
     Stream<String> objects() {
-        return Stream.concat(
+        return Streams.concat(
                 files.values().stream().flatMap(TargetFile::objects),
-                feed.items().values().stream().flatMap(Feed.Item::objects));
+                feed.items().values().stream().flatMap(Feed.Item::objects),
+                keyRuns.values().stream().flatMap(KeyRun::objects));
     }
 }

@@ -133,7 +133,7 @@ class KeysTest {
                     .iterator());
         }
         List<RowBlock> merged = new ArrayList<>();
-        new KeyMerge(sample.encoding(), streams).forEachRemaining(merged::add);
+        new KeyMerge(sample.encoding()::keys, streams).forEachRemaining(merged::add);
 
         assertThat(((LongVector) RowBlock.concat(merged).columns().getLast()).values())
                 .isEqualTo(Arrays.stream(sample.sorted(IntStream.range(0, size)))

@@ -1,0 +1,118 @@
+package io.tidewater.apply.tables;
+
+import com.google.common.collect.Lists;
+import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Draft;
+import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.keys.KeyRunWriter;
+import io.tidewater.apply.work.Tiers;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.KeyRun;
+import io.tidewater.table.state.TableState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the number of places where a key must be sought from growing with the table. Runs of files that are too large to
+ * merge again and still overlap, as those of random keys and of scattered updates do, get a key run. Key runs merge in tiers.
+ */
+public final class KeyIndexer {
+    private static final int FAN_IN = 4;
+
+    private final Workbench bench;
+    private final Committer committer;
+    private final KeyCache keys;
+    private final DeleteVectors vectors;
+    private final Duration pause;
+
+    public KeyIndexer(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors, Duration interval) {
+        this.bench = bench;
+        this.committer = committer;
+        this.keys = keys;
+        this.vectors = vectors;
+        this.pause = interval.multipliedBy(3);
+    }
+
+    /** Writes at most one key run for each table, and returns how long to wait before the next step. */
+    public Duration step() {
+        boolean worked = false;
+        for (int id : committer.state().tables().keySet()) {
+            TableState table = committer.state().tables().get(id);
+            worked |= table != null && (dropUnused(table) || indexFiles(table) || mergeRuns(table));
+        }
+        return worked ? Duration.ZERO : pause;
+    }
+
+    private boolean dropUnused(TableState table) {
+        List<KeyRun> unused = table.keyRuns().values().stream()
+                .filter(run -> run.fileIds().stream().noneMatch(table.files()::containsKey))
+                .toList();
+        return !unused.isEmpty() && replace(table, unused, Optional.empty());
+    }
+
+    private boolean indexFiles(TableState table) {
+        Set<Long> covered = table.keyRuns().values().stream()
+                .flatMap(run -> run.fileIds().stream())
+                .collect(Collectors.toSet());
+        List<Run> large = Run.of(table.files().values()).stream()
+                .filter(run -> run.liveBytes() > bench.limits().largestRunBytes()
+                        && !covered.contains(run.files().getFirst().id()))
+                .toList();
+        Optional<List<Run>> chosen = large.reversed().stream()
+                .limit(FAN_IN * FAN_IN)
+                .map(run -> large.stream()
+                        .filter(other -> other.keys().contains(run.keys().min()))
+                        .limit(FAN_IN * FAN_IN)
+                        .toList())
+                .filter(overlapping -> overlapping.size() > 1)
+                .findFirst();
+        return chosen.isPresent() && write(table, chosen.get(), List.of());
+    }
+
+    private boolean mergeRuns(TableState table) {
+        List<KeyRun> bySize = table.keyRuns().values().stream()
+                .sorted(Comparator.comparingLong(KeyRun::bytes).reversed())
+                .toList();
+        Optional<List<KeyRun>> chosen = Tiers.ripe(bySize, KeyRun::bytes, 1, FAN_IN).stream()
+                .map(runs -> runs.subList(0, Math.min(runs.size(), FAN_IN)))
+                .filter(runs -> maskBytes(table, runs) <= bench.limits().taskBytes())
+                .findFirst();
+        return chosen.isPresent() && write(table, List.of(), chosen.get());
+    }
+
+    /** A merge holds the deletes of all files that it covers. */
+    private static long maskBytes(TableState table, List<KeyRun> runs) {
+        return runs.stream()
+                .flatMap(run -> run.fileIds().stream())
+                .filter(table.files()::containsKey)
+                .flatMap(id -> table.file(id).deletes().stored().stream())
+                .mapToLong(stored -> 2L * stored.extent().length())
+                .sum();
+    }
+
+    private boolean write(TableState table, List<Run> fileRuns, List<KeyRun> keyRuns) {
+        try (Draft draft = committer.draft()) {
+            return replace(
+                    table,
+                    keyRuns,
+                    Optional.of(new KeyRunWriter(bench, keys, draft::nextKey)
+                            .write(table, vectors, Lists.transform(fileRuns, Run::files), keyRuns)));
+        }
+    }
+
+    private boolean replace(TableState table, List<KeyRun> old, Optional<KeyRun> replacement) {
+        return committer.commit(now -> !now.tables().containsKey(table.id())
+                ? List.of()
+                : Stream.<Change>concat(
+                                old.stream().map(run -> new Change.KeyRunRemoved(table.id(), run.id())),
+                                replacement.stream().map(run -> new Change.KeyRunAdded(table.id(), run)))
+                        .toList());
+    }
+}

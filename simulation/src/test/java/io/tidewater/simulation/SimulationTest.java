@@ -1,0 +1,28 @@
+package io.tidewater.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int SEEDS = 200;
+
+    @Test
+    void everyPromiseHoldsUnderFaults() {
+        Campaign.Result result =
+                Campaign.run(0, SEEDS, Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(result.failures()).isEmpty();
+        // A run in which nothing happened would pass too.
+        assertThat(result.epochs()).isGreaterThan(SEEDS * 3 / 2);
+        assertThat(result.answers()).isGreaterThan(SEEDS * 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aSeedRepeatsExactly(long seed) {
+        assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
+    }
+}
