@@ -58,7 +58,7 @@ record Plan(
                 pick(random, 0, 2, 10, 25) / 100.0,
                 pick(random, 0, 2, 10) / 1000.0,
                 Duration.ofSeconds(pick(random, 2, 4, 12)),
-                Duration.ofSeconds(25));
+                Duration.ofSeconds(pick(random, 5, 5, 10, 25)));
     }
 
     ApplyOptions apply(String name) {

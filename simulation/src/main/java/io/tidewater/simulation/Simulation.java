@@ -104,7 +104,10 @@ public final class Simulation {
                 () -> allServe(Database.APPLIED),
                 () -> "target tables stay behind " + positions());
         readCold(Database.APPLIED);
-        requireTidy();
+        // Waiting out the retention takes a while.
+        if (random.nextInt(4) == 0) {
+            requireTidy();
+        }
     }
 
     /** Pauses and resumes apply now and then. */

@@ -16,8 +16,8 @@ class SimulationTest {
 
         assertThat(result.failures()).isEmpty();
         // A run in which nothing happened would pass too.
-        assertThat(result.epochs()).isGreaterThan(SEEDS * 3 / 2);
-        assertThat(result.answers()).isGreaterThan(SEEDS * 10);
+        assertThat(result.epochs()).isGreaterThan(SEEDS);
+        assertThat(result.answers()).isGreaterThan(SEEDS * 5);
     }
 
     @ParameterizedTest

@@ -172,7 +172,7 @@ public final class RowFinder {
 
     private List<Probes> withoutLive(List<Probes> batch, List<Hit> hits) {
         List<Long> ids = hits.stream().map(Hit::fileId).distinct().toList();
-        Map<Long, Mask> deleted = Masks.of(bench, vectors, Lists.transform(ids, files::get));
+        Map<Long, Mask> deleted = Masks.of(bench, vectors, Lists.transform(ids, id -> requireNonNull(files.get(id))));
         List<RoaringBitmap> settled =
                 batch.stream().map(_ -> new RoaringBitmap()).toList();
         for (Hit hit : hits) {

@@ -1,0 +1,186 @@
+package io.tidewater.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.state.AppliedReader;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.state.VersionReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tables of many row groups and many rounds. The simulation covers faults, DDL and every type. */
+class ApplyTest {
+    private static final Limits SMALL_FILES = new Limits(1, 8 << 20, 1_000_000, 12_000, 10_000, 3, 64 << 20, 100, 16);
+    private static final Limits DEFAULTS = Limits.forHeap(1 << 30, 1);
+    private static final Duration WEEK = Duration.ofDays(7);
+
+    private static TestMirror mirrorOf(Limits limits, Duration changesRetention, List<Orders> tables) {
+        TestMirror mirror = new TestMirror(limits, changesRetention);
+        mirror.define(tables.stream().map(orders -> orders.table).toList());
+        return mirror;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void tablesStayRightThroughCompactionKeyRunsAndRestarts(Orders.Keying keying) {
+        Orders orders = new Orders(1, keying, 12, 1);
+        TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
+        for (int round = 1; round <= 60; round++) {
+            mirror.publish(List.of(), List.of(orders.next(mirror, 2000, 600, 6000, 1000)));
+            mirror.round();
+            if (round % 20 == 0) {
+                assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+                mirror.restart();
+            }
+        }
+        assertThat(mirror.state().table(1).keyRuns()).isNotEmpty();
+        assertThat(mirror.state().table(1).files().values())
+                .anyMatch(file -> file.deletes().stored().isPresent());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aKeyWhoseChangesStraddleRowGroupsAndFilesKeepsItsLast(Orders.Keying keying) {
+        Orders orders = new Orders(1, keying, 2, 2);
+        TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
+        for (int batch = 0; batch < 4; batch++) {
+            mirror.publish(List.of(), List.of(orders.next(mirror, 20_000, 60_000, 2, 5000)));
+        }
+        mirror.worker.step(Duty.COMPACT_CHANGES);
+        mirror.restart();
+        mirror.round();
+
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+    }
+
+    @Test
+    void insertsReadNoTargetDataAndAreAdoptedAsTheyAre() {
+        Orders orders = new Orders(1, Orders.Keying.UUID, 12, 3);
+        TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));
+        for (int round = 0; round < 3; round++) {
+            mirror.publish(List.of(), List.of(orders.next(mirror, 5000, 0, 1, 0)));
+            mirror.restart();
+            mirror.round();
+            assertThat(mirror.gauge("apply_key_groups_read_total")).isZero();
+        }
+        TableState table = mirror.state().table(1);
+        assertThat(table.files().values().stream().map(TargetFile::file))
+                .containsExactlyElementsOf(table.feed()
+                        .steps()
+                        .map(step -> ((Segment) step).file())
+                        .toList());
+    }
+
+    @Test
+    void aColdNodeReadsOnlyTheRowGroupsThatHoldItsKeys() {
+        Orders orders = new Orders(1, Orders.Keying.ASCENDING, 12, 4);
+        TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));
+        mirror.publish(List.of(), List.of(orders.next(mirror, 150_000, 0, 1, 0)));
+        mirror.round();
+        mirror.restart();
+
+        mirror.publish(List.of(), List.of(orders.next(mirror, 0, 0, 1, 3)));
+        mirror.round();
+
+        assertThat(mirror.gauge("apply_key_groups_read_total")).isBetween(1L, 4L);
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+    }
+
+    @Test
+    void aTrickleIntoManyTablesLeavesFewObjectsAndFiles() {
+        List<Orders> tables = IntStream.rangeClosed(1, 20)
+                .mapToObj(id -> new Orders(id, Orders.Keying.ASCENDING, 3, id))
+                .toList();
+        TestMirror mirror = mirrorOf(DEFAULTS, WEEK, tables);
+        for (int round = 0; round < 300; round++) {
+            mirror.publish(
+                    List.of(),
+                    tables.stream()
+                            .map(orders -> orders.next(mirror, 2, 1, 10, 0))
+                            .toList());
+            mirror.round();
+        }
+
+        assertThat(mirror.objects.keys().stream().filter(key -> key.startsWith("tables/")))
+                .hasSizeLessThan(80);
+        assertThat(mirror.objects.keys().stream()
+                        .filter(key -> key.startsWith("metalog/") || key.startsWith("versions/")))
+                .hasSizeLessThan(150);
+        for (Orders orders : tables) {
+            assertThat(mirror.state().table(orders.table.id()).files()).hasSizeLessThan(20);
+            assertThat(mirror.state().table(orders.table.id()).feed().items()).hasSizeLessThan(40);
+            assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+        }
+    }
+
+    @Test
+    void theFeedExpiresAndTheTableKeepsTheFilesThatItShares() {
+        Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 5);
+        TestMirror mirror = mirrorOf(DEFAULTS, Duration.ofSeconds(35), List.of(orders));
+        mirror.publish(List.of(), List.of(orders.next(mirror, 100, 0, 1, 0)));
+        IntStream.range(0, 4).forEach(_ -> mirror.round());
+        assertThat(mirror.state().table(1).feed().items()).hasSize(1);
+
+        IntStream.range(0, 20).forEach(_ -> mirror.round());
+
+        assertThat(mirror.state().table(1).feed().items()).isEmpty();
+        assertThat(mirror.state().table(1).feed().oldestPosition()).isEqualTo(3);
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+    }
+
+    @Test
+    void aNewReaderLoadsTheSameStateAsTheCommitterHas() {
+        Orders orders = new Orders(1, Orders.Keying.UUID, 12, 6);
+        TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
+        for (int round = 0; round < 30; round++) {
+            mirror.publish(List.of(), List.of(orders.next(mirror, 2000, 200, 2000, 200)));
+            mirror.round();
+
+            assertThat(new VersionReader(mirror.clock, mirror.objects, TestMirror.ID).poll())
+                    .isEqualTo(mirror.state());
+            assertThat(new AppliedReader(mirror.clock, mirror.objects, TestMirror.ID).poll())
+                    .isEqualTo(mirror.state().applied());
+        }
+        assertThat(mirror.state().checkpoint().version()).isPositive();
+        assertThat(new VersionReader(mirror.clock, mirror.objects, TestMirror.ID).load(1))
+                .isEmpty();
+    }
+
+    @Test
+    void aDamagedSegmentStopsApplyAndIsNamed() {
+        Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 7);
+        TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));
+        mirror.publish(List.of(), List.of(orders.next(mirror, 100, 0, 1, 0)));
+        mirror.objects.damage(Metalog.objectKey(1, 1), 40);
+
+        assertThatThrownBy(mirror::round).isInstanceOf(CorruptDataException.class);
+
+        assertThat(mirror.worker.report().problems())
+                .singleElement()
+                .asString()
+                .startsWith("Cannot compact the change logs")
+                .contains("checksum");
+        assertThat(mirror.state().compacted().position()).isZero();
+    }
+
+    @Test
+    void aDamagedCheckpointIsNeverReadAsState() {
+        TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of());
+        IntStream.range(0, 20).forEach(_ -> mirror.round());
+        mirror.objects.damage(mirror.state().checkpoint().object(), 5);
+
+        assertThatThrownBy(mirror::restart)
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("checkpoint");
+    }
+}
