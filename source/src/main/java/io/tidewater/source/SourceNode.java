@@ -182,7 +182,7 @@ public final class SourceNode implements Node {
         }
     }
 
-    private final class Sessions implements Backend {
+    private final class Sessions implements Backend, SourceSession.Host {
         private final Plans plans = new Plans();
         private final ScramVerifier owner =
                 ScramVerifier.forPassword(context.config().secret(Secret.OWNER_PASSWORD));
@@ -199,7 +199,26 @@ public final class SourceNode implements Node {
                                 SqlState.INVALID_CATALOG_NAME, "database \"" + client.database() + "\" does not exist")
                         .withHint("The source's database is \"" + ClusterConfig.SOURCE_DATABASE + "\".");
             }
-            return new SourceSession(client, SourceNode.this::reign, plans);
+            return new SourceSession(client, this, plans);
+        }
+
+        @Override
+        public Reign reign() {
+            return SourceNode.this
+                    .reign()
+                    .orElseThrow(() -> isStandby()
+                            ? new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "this source node is not the leader")
+                                    .withHint(
+                                            "List all source nodes, with target_session_attrs=read-write or targetServerType=primary.")
+                            : new PgException(SqlState.INSUFFICIENT_RESOURCES, "the source's disk is full"));
+        }
+
+        /** A lone node that a full disk has stopped has nobody to send clients to, so it tells them the cause. */
+        @Override
+        public boolean isStandby() {
+            return SourceNode.this.reign().isEmpty()
+                    && !(bounds.diskFull()
+                            && context.config().nodes(Role.SOURCE).size() == 1);
         }
     }
 }

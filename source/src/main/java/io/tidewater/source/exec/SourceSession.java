@@ -20,15 +20,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to the source. Its transaction starts with the first statement that needs a table. */
 public final class SourceSession implements Session {
     private static final String COMMIT_POSITION = "tidewater.commit_position";
 
+    /** The node, as its sessions see it. */
+    public interface Host {
+        /** @throws PgException with the reason, unless this node leads */
+        Reign reign();
+
+        /** Whether a client that looks for the leader should try another node. */
+        boolean isStandby();
+    }
+
     private final Client client;
-    private final Supplier<Optional<Reign>> leader;
+    private final Host host;
     private final Plans plans;
     private boolean readOnly;
     private @Nullable Transaction transaction;
@@ -37,10 +45,10 @@ public final class SourceSession implements Session {
 
     private long commitPosition;
 
-    public SourceSession(Client client, Supplier<Optional<Reign>> leader, Plans plans) {
+    public SourceSession(Client client, Host host, Plans plans) {
         this.plans = plans;
         this.client = client;
-        this.leader = leader;
+        this.host = host;
     }
 
     @Override
@@ -94,7 +102,7 @@ public final class SourceSession implements Session {
 
     @Override
     public boolean isStandby() {
-        return leader.get().isEmpty();
+        return host.isStandby();
     }
 
     @Override
@@ -106,7 +114,7 @@ public final class SourceSession implements Session {
         return transaction != null
                 ? transaction.findTable(name)
                 : Optional.ofNullable(
-                        reign().replica().state().catalog().tables().get(name));
+                        host.reign().replica().state().catalog().tables().get(name));
     }
 
     Execution execution(Values parameters, boolean writes) {
@@ -118,17 +126,9 @@ public final class SourceSession implements Session {
 
     private Transaction transaction() {
         if (transaction == null) {
-            transaction = new Transaction(reign(), client::checkCancelled, this::checkLockTimeout);
+            transaction = new Transaction(host.reign(), client::checkCancelled, this::checkLockTimeout);
         }
         return transaction;
-    }
-
-    private Reign reign() {
-        return leader.get()
-                .orElseThrow(
-                        () -> new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "this source node is not the leader")
-                                .withHint(
-                                        "List all source nodes, with target_session_attrs=read-write or targetServerType=primary."));
     }
 
     private void checkLockTimeout(long waitedNanos) {

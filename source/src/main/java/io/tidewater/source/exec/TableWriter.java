@@ -4,6 +4,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.Codecs;
 import io.tidewater.source.schema.RowCodec;
+import io.tidewater.source.storage.RowStore;
 import io.tidewater.source.txn.Transaction;
 import io.tidewater.source.txn.Version;
 import io.tidewater.table.row.Operation;
@@ -56,15 +57,33 @@ final class TableWriter {
     }
 
     void finishInserts() {
-        boolean absent = batchKeys.size() >= MIN_KEYS_FOR_SEEK && transaction.lockIfAllAbsent(batchKeys);
-        for (int i = 0; i < batchKeys.size(); i++) {
-            byte[] key = batchKeys.get(i);
-            insertAt(absent ? Version.absent(key) : transaction.lock(key), batchRows.get(i));
+        if (!insertIfAllAbsent(0, batchKeys.size())) {
+            // Scattered keys may still come in runs, such as the lines of one order.
+            for (int from = 0, to = 0; from < batchKeys.size(); from = to) {
+                while (to < batchKeys.size() && RowStore.samePrefix(batchKeys.get(from), batchKeys.get(to))) {
+                    to++;
+                }
+                if (!insertIfAllAbsent(from, to)) {
+                    for (int i = from; i < to; i++) {
+                        insertAt(transaction.lock(batchKeys.get(i)), batchRows.get(i));
+                    }
+                }
+            }
         }
         batchKeys.clear();
         batchRows.clear();
         batchBytes = 0;
         transaction.spillIfLarge();
+    }
+
+    private boolean insertIfAllAbsent(int from, int to) {
+        if (to - from < MIN_KEYS_FOR_SEEK || !transaction.lockIfAllAbsent(batchKeys.subList(from, to))) {
+            return false;
+        }
+        for (int i = from; i < to; i++) {
+            insertAt(Version.absent(batchKeys.get(i)), batchRows.get(i));
+        }
+        return true;
     }
 
     /** Locks the row's key, and inserts the row if the key is free. Returns what was there. */

@@ -3,6 +3,7 @@ package io.tidewater.source.storage;
 import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -57,6 +58,12 @@ public final class RowStore implements AutoCloseable {
             resources.forEach(RocksObject::close);
             throw new StorageException(e);
         }
+    }
+
+    /** Whether a seek among these keys can use the bloom filters. */
+    public static boolean samePrefix(byte[] key, byte[] other) {
+        int differsAt = Arrays.mismatch(key, other);
+        return differsAt < 0 || differsAt >= PREFIX_BYTES;
     }
 
     /** Native memory is sized by the heap, so that one setting scales the node. */

@@ -37,6 +37,10 @@ public final class Bounds {
         pendingRows = rows;
     }
 
+    public boolean diskFull() {
+        return diskFull;
+    }
+
     public void setDiskFull(boolean full) {
         diskFull = full;
     }
