@@ -127,7 +127,7 @@ public final class SourceNode implements Node {
         List<String> problems = new ArrayList<>();
         Map<String, Number> gauges = new TreeMap<>();
         ReplicaStatus status = status().orElseThrow();
-        status.problems().forEach(problem -> problems.add(context.self().name() + " " + problem + "."));
+        problems.addAll(status.problems());
         gauges.put("source_history_checked", history.matched() ? 1 : 0);
         Optional<Reign> reign = reign();
         reign.ifPresent(leader -> {

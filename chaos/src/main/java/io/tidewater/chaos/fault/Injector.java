@@ -10,6 +10,8 @@ import io.tidewater.chaos.history.Fault;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 /** Carries out faults. Nodes that a fault leaves down are started again by whoever runs the round. */
 final class Injector {
     private static final Duration FLOOD_LIMIT = Duration.ofSeconds(40);
+    private static final Duration TIME_TO_ELECT = Duration.ofSeconds(3);
     private static final List<Duration> JUMPS =
             List.of(Duration.ofSeconds(20), Duration.ofMinutes(5), Duration.ofHours(1), Duration.ofDays(2));
 
@@ -54,6 +57,7 @@ final class Injector {
             case POWER_LOSS -> killed(nodes, volumes()::losePower);
             case EMPTY_DISK -> killed(nodes, Injector::wipe);
             case OLD_DISK -> killed(nodes, this::restoreDisk);
+            case FORGETFUL_MAJORITY -> forgetfulMajority(nodes, random);
             case KILL_ALL, POWER_LOSS_ALL -> {
                 processes.killAll();
                 yield killed(nodes, fault == Fault.KILL_ALL ? _ -> {} : volumes()::losePower);
@@ -126,6 +130,22 @@ final class Injector {
         nodes.forEach(node -> processes.kill(node.name()));
         nodes.forEach(harmDisk);
         return Harm.until(() -> {});
+    }
+
+    private Harm forgetfulMajority(List<NodeSpec> group, RandomGenerator random) {
+        List<NodeSpec> shuffled = new ArrayList<>(group);
+        Collections.shuffle(shuffled, random);
+        NodeSpec behind = shuffled.get(0);
+        NodeSpec forgetful = shuffled.get(1);
+        backUp(forgetful);
+        processes.kill(behind.name());
+        Environment.SYSTEM.sleep(TIME_TO_ELECT);
+        killed(group, _ -> {});
+        restoreDisk(forgetful);
+        processes.launch(behind.name());
+        processes.launch(forgetful.name());
+        Environment.SYSTEM.sleep(TIME_TO_ELECT.multipliedBy(2));
+        return Harm.detailed("%s behind, %s on an old disk".formatted(behind.name(), forgetful.name()), () -> {});
     }
 
     private Harm paused(List<NodeSpec> nodes) {

@@ -101,14 +101,14 @@ public final class Nemesis {
         var event = new Event.Injected(start, end, strike.fault(), names, harm.detail());
         recorder.add(event);
         if (leavesNodesDown(strike.fault())) {
-            names.forEach(testbed.processes()::launch);
+            names.stream().filter(name -> !testbed.processes().isRunning(name)).forEach(testbed.processes()::launch);
         }
         return event;
     }
 
     private static boolean leavesNodesDown(Fault fault) {
         return switch (fault) {
-            case KILL, KILL_ALL, POWER_LOSS, POWER_LOSS_ALL, EMPTY_DISK, OLD_DISK -> true;
+            case KILL, KILL_ALL, POWER_LOSS, POWER_LOSS_ALL, EMPTY_DISK, OLD_DISK, FORGETFUL_MAJORITY -> true;
             case PAUSE, PARTITION, ONE_WAY_PARTITION, CLOCK_JUMP, SLOW_DISK, FULL_DISK, STORE_OUTAGE, POSTGRES_CRASH ->
                 false;
         };

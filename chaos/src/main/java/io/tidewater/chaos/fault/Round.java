@@ -55,6 +55,7 @@ record Round(Moment moment, List<Strike> strikes) {
         return switch (fault) {
             case KILL_ALL, POWER_LOSS_ALL -> config.nodes();
             case STORE_OUTAGE -> config.nodes(Role.STORE);
+            case FORGETFUL_MAJORITY -> config.nodes(any.role() == Role.SOURCE ? Role.SOURCE : Role.STORE);
             case POSTGRES_CRASH -> List.of();
             default ->
                 List.of(config.nodes(any.role()).stream()
@@ -70,6 +71,9 @@ record Round(Moment moment, List<Strike> strikes) {
                         other.nodes.equals(strike.nodes) || !Collections.disjoint(other.nodes, strike.nodes))) {
             return false;
         }
+        if (strike.fault == Fault.FORGETFUL_MAJORITY && strike.nodes.size() != REPLICAS) {
+            return false;
+        }
         return losesDataOf(strike)
                 .map(role -> config.nodes(role).size() >= REPLICAS
                         && others.stream().noneMatch(other -> losesDataOf(other).equals(Optional.of(role))))
@@ -78,7 +82,8 @@ record Round(Moment moment, List<Strike> strikes) {
 
     private static Optional<Role> losesDataOf(Strike strike) {
         return strike.nodes.stream()
-                .filter(_ -> strike.fault == Fault.EMPTY_DISK || strike.fault == Fault.OLD_DISK)
+                .filter(_ -> Set.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.FORGETFUL_MAJORITY)
+                        .contains(strike.fault))
                 .map(NodeSpec::role)
                 .filter(role -> role == Role.STORE || role == Role.SOURCE)
                 .findFirst();

@@ -43,7 +43,7 @@ public record Testbed(
 
     private Optional<String> lacks(Fault fault) {
         return switch (fault) {
-            case KILL, PAUSE, KILL_ALL, EMPTY_DISK, OLD_DISK -> Optional.empty();
+            case KILL, PAUSE, KILL_ALL, EMPTY_DISK, OLD_DISK, FORGETFUL_MAJORITY -> Optional.empty();
             case PARTITION, ONE_WAY_PARTITION -> unless(network.isPresent(), "--isolate");
             case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, FULL_DISK -> unless(volumes.isPresent(), "--isolate");
             case CLOCK_JUMP -> unless(clocks.isPresent(), "libfaketime");

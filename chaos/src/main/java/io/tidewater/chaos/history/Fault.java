@@ -15,6 +15,11 @@ public enum Fault {
     EMPTY_DISK,
     /** A node comes back with a copy of its disk from earlier in the run. */
     OLD_DISK,
+    /**
+     * Of three store or source nodes, one misses commits and another forgets them. Those two are started while the only
+     * node that has them is down.
+     */
+    FORGETFUL_MAJORITY,
     CLOCK_JUMP,
     /** Writes to a node's disk hang for up to two seconds at a time. */
     SLOW_DISK,
