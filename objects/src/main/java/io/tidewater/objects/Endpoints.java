@@ -55,13 +55,13 @@ final class Endpoints implements AutoCloseable {
     }
 
     Endpoints(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust) {
-        http = Apache5HttpClient.builder()
+        http = new HangUpAfterRefusal(Apache5HttpClient.builder()
                 .tlsTrustManagersProvider(trust == null ? null : () -> new TrustManager[] {trust})
                 .maxConnections(MAX_CONNECTIONS)
                 .connectionTimeout(CONNECT_TIMEOUT)
                 .expectContinueEnabled(false)
                 .socketTimeout(location.endpoints().size() > 1 ? SILENCE_WITH_ALTERNATIVES : SILENCE_ALONE)
-                .build();
+                .build());
         all = location.endpoints().isEmpty()
                 ? List.of(new Endpoint(() -> client(location, null, credentials)))
                 : location.endpoints().stream()

@@ -12,6 +12,7 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.S3Location;
+import io.tidewater.postgres.database.SourceUrl;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -54,8 +55,11 @@ public record Addresses(ClusterConfig config) {
         return variables;
     }
 
-    /** Finds the built-in source's leader. */
+    /** Finds the built-in source's leader, or the PostgreSQL database. */
     public String sourceJdbcUrl() {
+        if (PostgresMirror.isUsedBy(config)) {
+            return SourceUrl.parse(config.get(Settings.SOURCE_URL)).jdbcUrl();
+        }
         return jdbc(config.nodes(Role.SOURCE), ClusterConfig.SOURCE_DATABASE)
                 + "&targetServerType=primary&hostRecheckSeconds=0";
     }

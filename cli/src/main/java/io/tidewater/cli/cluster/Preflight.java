@@ -20,10 +20,29 @@ final class Preflight {
                     throw new UserError("%s already holds a mirror. Use its cluster's folder, or another prefix."
                             .formatted(config.get(Settings.STORE_URL)));
                 }
+                requireConditionalCreate(store, config);
             }
         }
         if (PostgresMirror.isUsedBy(config)) {
             PostgresMirror.check(config);
+        }
+    }
+
+    /** Some services that call themselves S3 ignore the condition, and every promise rests on it. */
+    private static void requireConditionalCreate(S3ObjectStore store, ClusterConfig config) {
+        String key = "probe-" + config.id();
+        Retries.createUnique(Environment.SYSTEM, store, key, new byte[] {1});
+        Retries.createUnique(Environment.SYSTEM, store, key, new byte[] {2});
+        boolean kept = Retries.call(Environment.SYSTEM, () -> store.get(key))
+                .filter(bytes -> bytes[0] == 1)
+                .isPresent();
+        Retries.call(Environment.SYSTEM, () -> {
+            store.delete(key);
+            return key;
+        });
+        if (!kept) {
+            throw new UserError("%s overwrites objects despite If-None-Match, so it cannot hold a mirror."
+                    .formatted(config.get(Settings.STORE_URL)));
         }
     }
 }

@@ -50,7 +50,7 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
     private Link connect(Map<String, String> driverOptions) {
         var properties = new Properties();
         properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "loginTimeout", "30"));
-        properties.putAll(url.properties());
+
         properties.putAll(driverOptions);
         try {
             var link = new Link(DriverManager.getConnection(url.jdbcUrl(), properties), name);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -59,13 +60,12 @@ public record SourceUrl(String hosts, String database, ImmutableMap<String, Stri
         return new SourceUrl(parts.group(3), requireNonNull(database), ImmutableMap.copyOf(properties));
     }
 
-    /** Of several hosts it picks the primary. The credentials are in {@link #properties}. */
+    /** Holds the credentials. Of several hosts it picks the primary. */
     public String jdbcUrl() {
-        return "jdbc:postgresql://%s/%s%s"
-                .formatted(
-                        hosts,
-                        URLEncoder.encode(database, UTF_8),
-                        hosts.contains(",") ? "?targetServerType=primary" : "");
+        var url = new StringJoiner(
+                "&", "jdbc:postgresql://%s/%s?".formatted(hosts, URLEncoder.encode(database, UTF_8)), "");
+        properties.forEach((name, value) -> url.add(name + "=" + URLEncoder.encode(value, UTF_8)));
+        return (hosts.contains(",") ? url.add("targetServerType=primary") : url).toString();
     }
 
     @Override

@@ -1,0 +1,78 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.tidewater.testkit.TestMinio;
+import io.tidewater.testkit.TestPostgres;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The path that users take: their own PostgreSQL, mirrored into their own bucket. */
+class PostgresIT {
+    private static final String BALANCES = """
+            SELECT (SELECT sum(abalance) FROM pgbench_accounts), (SELECT sum(bbalance) FROM pgbench_branches),
+              (SELECT sum(tbalance) FROM pgbench_tellers), (SELECT coalesce(sum(delta), 0) FROM pgbench_history)""";
+
+    @Test
+    void mirrorsPgbenchIntoMinio(@TempDir Path folder) throws Exception {
+        try (var postgres = TestPostgres.start(18);
+                var minio = new TestMinio(folder);
+                var cluster = new TestCluster(folder.resolve("cluster"))) {
+            String url = postgres.url("postgres");
+            postgres.client("pgbench", "-i", url);
+            var traffic = CompletableFuture.supplyAsync(
+                    () -> postgres.client("pgbench", "-n", "-c", "2", "-R", "300", "-t", "3000", url));
+            var up = new ProcessBuilder(
+                    TestCluster.ROOT.resolve("tidewater").toString(),
+                    "up",
+                    "--dir",
+                    folder.resolve("cluster").toString(),
+                    "--source",
+                    url,
+                    "--store",
+                    "s3://" + TestMinio.BUCKET + "/shop",
+                    "--apply-nodes",
+                    "1",
+                    "--query-nodes",
+                    "1");
+            up.environment().putAll(minio.variables());
+            assertThat(TestCluster.execute(up).succeeded().out())
+                    .contains("REPLICA IDENTITY FULL", "public.pgbench_history");
+
+            try (Connection live = cluster.mirror("live");
+                    Connection source = cluster.source()) {
+                do {
+                    // Each transaction adds one amount in four places, so the sums agree at every position.
+                    assertThat(Set.copyOf(Splitter.on('|')
+                                    .splitToList(
+                                            TestCluster.rows(live, BALANCES).getFirst())))
+                            .hasSize(1);
+                    cluster.run("verify").succeeded();
+                } while (!traffic.isDone());
+                traffic.join();
+                TestCluster.update(source, "DELETE FROM pgbench_history WHERE aid > 100");
+                TestCluster.update(
+                        live,
+                        "SET tidewater.min_position = "
+                                + TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'")
+                                        .getFirst());
+                for (String query : List.of(
+                        "SELECT * FROM pgbench_history ORDER BY mtime, aid",
+                        "SELECT * FROM pgbench_accounts WHERE aid = 7")) {
+                    assertThat(TestCluster.rows(live, query)).isEqualTo(TestCluster.rows(source, query));
+                }
+
+                assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
+                cluster.run("postgres uninstall").succeeded();
+                assertThat(TestCluster.rows(source, "SELECT slot_name FROM pg_replication_slots"))
+                        .isEmpty();
+            }
+        }
+    }
+}
