@@ -18,6 +18,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,6 +33,7 @@ final class ExpressionAnalyzer {
     final Analysis analysis;
     final Functions functions;
     final Scope scope;
+    private final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
 
     ExpressionAnalyzer(Analysis analysis, Scope scope) {
         this.analysis = analysis;
@@ -121,11 +123,16 @@ final class ExpressionAnalyzer {
             default -> -1;
         };
         return List.of(new NamedValue(
-                Objects.requireNonNullElseGet(target.alias(), () -> ColumnNames.of(node)), value, modifier));
+                Objects.requireNonNullElseGet(target.alias(), () -> new ColumnNames(this).of(node)), value, modifier));
     }
 
     Rows rows(Query query) {
         return analysis.queries.analyze(query, scope).known(functions);
+    }
+
+    /** The name of the column of a subquery that has been analyzed. */
+    String firstColumn(Query query) {
+        return Objects.requireNonNull(subqueryNames.get(query));
     }
 
     static List<NamedValue> fields(Expr row) {
@@ -201,6 +208,7 @@ final class ExpressionAnalyzer {
         if (rows.columns().size() != 1) {
             throw new PgException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
         }
+        subqueryNames.put(query, rows.columns().getFirst().name());
         return rows;
     }
 

@@ -122,7 +122,7 @@ final class FromAnalyzer {
 
     private Input function(Source.Function source, Scope scope) {
         ExpressionAnalyzer expressions = analysis.expressions(scope);
-        String function = ColumnNames.of(source.call());
+        String function = new ColumnNames(expressions).of(source.call());
         String name = source.alias() == null ? function : source.alias().name();
         List<NamedValue> columns = new ArrayList<>();
         if (source.call() instanceof Node.Call call

@@ -30,9 +30,7 @@ final class QueryAnalyzer {
 
     Rows analyze(Query query, Scope outer) {
         analysis.step();
-        if (query.withTies()) {
-            throw PgException.unsupported("FETCH with WITH TIES");
-        }
+
         List<CommonTable> with = new ArrayList<>();
         Scope scope = define(query, outer, with);
         var select = new SelectAnalyzer(analysis, query, scope);

@@ -200,17 +200,42 @@ final class SelectAnalyzer {
                 || (windowed && !distinctOn.isEmpty())) {
             compute();
         }
-        List<SortKey> keys = order.isEmpty() && !windowed
-                ? from.order()
-                : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+        Expr limit = rowCount(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+        Expr offset = rowCount(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+        if (query.withTies()) {
+            keepThroughRank(functions.inline("$1 + coalesce($2, 0)", List.of(limit, offset)));
+        }
+        List<SortKey> keys = order.isEmpty() && !windowed ? from.order() : orderKeys();
         var arrangement = new Plan.Arrangement(
                 distinctOn.stream()
                         .map(value -> Comparisons.equalityKey(functions, value))
                         .toList(),
                 keys,
-                rowCount(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE),
-                rowCount(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE));
+                query.withTies() ? Expr.nothing(SqlType.INT8) : limit,
+                offset);
         return new Rows(new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement), columns);
+    }
+
+    private List<SortKey> orderKeys() {
+        return SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+    }
+
+    private void keepThroughRank(Expr last) {
+        if (order.isEmpty()) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+        } else if (!distinctOn.isEmpty()) {
+            throw PgException.unsupported("WITH TIES after DISTINCT ON");
+        }
+        compute();
+        var window = new Aggregate.Window(List.of(), orderKeys(), "", List.of());
+        var rank = new Aggregate(
+                "rank", SqlType.INT8, List.of(), new Aggregate.Clauses(false, List.of(), Core.TRUE, window));
+        columns = Stream.concat(columns.stream(), Stream.of(new NamedValue("", rank)))
+                .toList();
+        compute();
+        where = List.of(functions.inline(
+                "$1 <= $2 OR $2 IS NULL", List.of(columns.getLast().value(), last)));
+        columns = columns.subList(0, columns.size() - 1);
     }
 
     private Expr rowCount(@Nullable Node node, String clause, SqlState ifNegative) {

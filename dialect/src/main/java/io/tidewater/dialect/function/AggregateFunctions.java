@@ -26,9 +26,7 @@ final class AggregateFunctions {
         table.aggregate("count(any)").by(AggregateFunctions::count);
         table.aggregate("sum(T)").over("int2 int4").by(site -> total(site, site.at(0), SqlType.INT8));
         table.aggregate("sum(int8)").by(site -> total(site, site.at(0), SqlType.numeric(19 + SUM_DIGITS, 0)));
-        table.aggregate("sum(T)")
-                .over("float4 float8")
-                .by(site -> total(site, site.at(0), site.at(0).type()));
+        table.aggregate("sum(T)").over("float4 float8").by(AggregateFunctions::sumOfFloats);
         table.aggregate("sum(numeric)").by(site -> sumOfNumerics(unordered(site)));
         table.aggregate("sum(interval)").by(AggregateFunctions::sumOfIntervals);
         table.aggregate("avg(T)").over("int2 int4 int8 numeric").by(site -> mean(site, site.at(0), "$1::numeric / $2"));
@@ -59,6 +57,7 @@ final class AggregateFunctions {
         });
         table.aggregate("string_agg(text, text)").by(AggregateFunctions::joined);
 
+        table.scalar("#finite(T) bool").over("float4 float8").sql("isfinite($0)");
         table.scalar("#limbs(numeric) text").java((Number value) -> NumericSums.split(value));
         table.scalar("#limb(text, int4) text").sql("split_part($0, ' ', $1)");
         table.scalar("#sum_of_limbs(text[], int8, int8) numeric")
@@ -87,6 +86,15 @@ final class AggregateFunctions {
 
     private static Expr mean(Site site, Expr value, String quotient) {
         return site.inline(quotient, site.gather("sum", value), site.gather("count", value));
+    }
+
+    private static Expr sumOfFloats(Site site) {
+        Expr value = site.at(0);
+        Expr sum = total(site, value, value.type());
+        Expr finite = site.under(site.clauses().plain()).gather("bool_and", site.call("#finite", value));
+        Expr overflow = site.cast(
+                site.call("#fail", Expr.text("22003"), Expr.text("value out of range: overflow")), value.type());
+        return Core.when(Core.and(List.of(finite, Core.not(site.call("#finite", sum)))), overflow, sum);
     }
 
     private static Expr sumOfNumerics(Site site) {

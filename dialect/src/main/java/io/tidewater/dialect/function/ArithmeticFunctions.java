@@ -28,17 +28,24 @@ final class ArithmeticFunctions {
         mathematics(table);
     }
 
+    /** Written as operators, they would let the engine move constants across a comparison, and so miss overflows. */
     private static void integers(FunctionTable table) {
-        table.scalar("+(T, T) T").over(INTEGERS).fast("($0 + $1)").java((Long a, Long b) -> Math.addExact(a, b));
-        table.scalar("-(T, T) T").over(INTEGERS).fast("($0 - $1)").java((Long a, Long b) -> Math.subtractExact(a, b));
-        table.scalar("*(T, T) T").over(INTEGERS).fast("($0 * $1)").java((Long a, Long b) -> Math.multiplyExact(a, b));
+        table.scalar("+(T, T) T").over(INTEGERS).fast("add($0, $1)").java((Long a, Long b) -> Math.addExact(a, b));
+        table.scalar("-(T, T) T")
+                .over(INTEGERS)
+                .fast("subtract($0, $1)")
+                .java((Long a, Long b) -> Math.subtractExact(a, b));
+        table.scalar("*(T, T) T")
+                .over(INTEGERS)
+                .fast("multiply($0, $1)")
+                .java((Long a, Long b) -> Math.multiplyExact(a, b));
         table.scalar("/(T, T) T")
                 .over(INTEGERS)
                 .fast(ZERO_DIVISOR + " ELSE $0 // $1 END")
                 .java((Long a, Long b) -> Math.divideExact(a, divisor(b)));
         table.scalar("% mod(T, T) T")
                 .over(INTEGERS)
-                .fast(ZERO_DIVISOR + " ELSE $0 % abs($1) END")
+                .fast(ZERO_DIVISOR + " WHEN $1 = -1 THEN $0 % 1 ELSE $0 % $1 END")
                 .java((Long a, Long b) -> a % divisor(b));
         table.scalar("-(T) T").over(INTEGERS).fast("(- $0)").java((Long a) -> Math.negateExact(a));
         table.scalar("abs @(T) T").over(INTEGERS).fast("abs($0)").java((Long a) -> Math.absExact(a));

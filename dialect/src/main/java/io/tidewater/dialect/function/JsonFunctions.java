@@ -4,6 +4,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
+import io.tidewater.pgwire.PgException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,24 +22,20 @@ final class JsonFunctions {
                             json(JsonValue.parse(json).member(key)));
             table.scalar("->(T, int4) T")
                     .over(type)
-                    .java((String json, Long index) ->
-                            json(JsonValue.parse(json).element(index)));
+                    .java((String json, Long index) -> json(element(type, json, index)));
             table.scalar("#>(T, text[]) T")
                     .over(type)
-                    .java((String json, List<@Nullable String> path) ->
-                            json(JsonValue.parse(json).at(path)));
+                    .java((String json, List<@Nullable String> path) -> json(at(json, path)));
             table.scalar("->>(T, text) text")
                     .over(type)
                     .java((String json, String key) ->
                             text(JsonValue.parse(json).member(key)));
             table.scalar("->>(T, int4) text")
                     .over(type)
-                    .java((String json, Long index) ->
-                            text(JsonValue.parse(json).element(index)));
+                    .java((String json, Long index) -> text(element(type, json, index)));
             table.scalar("#>>(T, text[]) text")
                     .over(type)
-                    .java((String json, List<@Nullable String> path) ->
-                            text(JsonValue.parse(json).at(path)));
+                    .java((String json, List<@Nullable String> path) -> text(at(json, path)));
             table.scalar("T_extract_path(T, text, text...)")
                     .over(type)
                     .by(site -> site.call("#>", site.at(0), path(site)));
@@ -92,6 +89,21 @@ final class JsonFunctions {
         table.scalar("T_object_keys(T)").over(type).as("unnest(\"#keys\"($1))");
         table.scalar("T_each(T)").over(type).by(site -> pairs(site, ""));
         table.scalar("T_each_text(T)").over(type).by(site -> pairs(site, " #>> '{}'"));
+    }
+
+    /** A jsonb stores a scalar as an array of one, and lets that show here. */
+    private static Optional<JsonValue> element(String type, String json, long index) {
+        JsonValue value = JsonValue.parse(json);
+        return JsonValue.parse(type.equals("jsonb") && value.isScalar() ? "[" + json + "]" : json)
+                .element(index);
+    }
+
+    private static Optional<JsonValue> at(String json, List<@Nullable String> path) {
+        JsonValue value = JsonValue.parse(json);
+        if (path.isEmpty() && value.isScalar() && !json.startsWith(value.json())) {
+            throw PgException.unsupported("an empty path into a json scalar that starts with blanks");
+        }
+        return value.at(path);
     }
 
     private static Expr pairs(Site site, String then) {

@@ -86,7 +86,7 @@ public final class Carriers {
     }
 
     /** SQL for a timestamp of so many microseconds. The engine's own function refuses the infinities. */
-    static String timestamp(String micros) {
+    public static String timestamp(String micros) {
         return "CASE %1$s WHEN %2$d THEN 'infinity'::TIMESTAMP WHEN -%2$d THEN '-infinity'::TIMESTAMP ELSE make_timestamp(%1$s) END"
                 .formatted(micros, Long.MAX_VALUE);
     }

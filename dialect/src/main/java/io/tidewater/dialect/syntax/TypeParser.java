@@ -43,7 +43,8 @@ final class TypeParser {
                 || (SEVERAL_WORDS.contains(in().peek().text()) && next.kind() == Token.Kind.WORD)
                 || (next.isSymbol("(")
                         && in().peek(3).isSymbol(")")
-                        && in().peek(2).kind() == Token.Kind.INTEGER);
+                        && (SEVERAL_WORDS.contains(in().peek().text())
+                                || in().peek(4).kind() == Token.Kind.STRING));
         if (!possible || !in().peekName()) {
             return Optional.empty();
         }

@@ -60,6 +60,10 @@ public record JsonValue(String json) {
         return json.charAt(0) == '[';
     }
 
+    public boolean isScalar() {
+        return !isObject() && !isArray();
+    }
+
     /** This value, if it has the type. */
     public JsonValue require(String type) {
         if (!type().equals(type)) {
@@ -123,9 +127,7 @@ public record JsonValue(String json) {
 
     /** jsonb's {@code @>}. At the top an array also contains each of its scalars. */
     public boolean contains(JsonValue other) {
-        return (isArray() && !other.isArray() && !other.isObject())
-                ? holds(new JsonValue("[" + other.json + "]"))
-                : holds(other);
+        return (isArray() && other.isScalar()) ? holds(new JsonValue("[" + other.json + "]")) : holds(other);
     }
 
     private boolean holds(JsonValue other) {

@@ -20,6 +20,7 @@ public final class Regex {
     private static final long MIN_STEPS = 5_000_000;
 
     private static final long STEPS_PER_CHAR = 100;
+    private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
     private static final LoadingCache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
             .maximumSize(200)
             .executor(Runnable::run)
@@ -54,6 +55,7 @@ public final class Regex {
 
     /** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
     public List<List<@Nullable String>> captures(String text) {
+        requireClearGroups();
         return matches(text, global).stream()
                 .map(match -> {
                     List<@Nullable String> groups = new ArrayList<>();
@@ -75,6 +77,9 @@ public final class Regex {
     public String replace(String text, String replacement) {
         var out = new StringBuilder();
         int copied = 0;
+        if (GROUP_REFERENCE.matcher(replacement).find()) {
+            requireClearGroups();
+        }
         for (MatchResult match : matches(text, global)) {
             out.append(text, copied, match.start());
             expand(replacement, match, out);
@@ -96,6 +101,12 @@ public final class Regex {
         }
         parts.add(text.substring(from));
         return parts;
+    }
+
+    private void requireClearGroups() {
+        if (pattern.matcher("").groupCount() > 0 && syntax.hasUnclearGroups()) {
+            throw PgException.unsupported("extracting groups with alternatives that may overlap");
+        }
     }
 
     private static void expand(String replacement, MatchResult match, StringBuilder out) {

@@ -1,8 +1,10 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +17,7 @@ final class RegexSyntax {
     private static final String WORD_END = "(?<=" + WORD + ")(?!" + WORD + ")";
     private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+?]|\\{\\d+(?:,\\d*)?})(\\??)");
     private static final Pattern GROUP = Pattern.compile("\\((?:\\?(?:[:=!]|<[=!]))?");
+    private static final Pattern CHOICE_OF_WORDS = Pattern.compile("\\((?:\\?:)?([\\w|&/ -]+)\\)");
     private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
 
     private final String source;
@@ -46,6 +49,21 @@ final class RegexSyntax {
     /** In PostgreSQL the first quantifier decides for the whole expression whether it is lazy. */
     boolean hasUnclearExtent() {
         return lazy > 0 && canBeGreedy();
+    }
+
+    /** PostgreSQL lets each group take the longest alternative that will do, and Java the first. */
+    boolean hasUnclearGroups() {
+        String rest = CHOICE_OF_WORDS.matcher(source).replaceAll(choice -> {
+            List<String> words = Splitter.on('|').splitToList(Ascii.toLowerCase(choice.group(1)));
+            return words.stream()
+                            .allMatch(word -> words.stream()
+                                            .filter(other -> other.startsWith(word))
+                                            .count()
+                                    == 1)
+                    ? ""
+                    : "|";
+        });
+        return alternatives && rest.contains("|") && !source.matches("\\([^()]*\\)");
     }
 
     private boolean canBeGreedy() {

@@ -84,7 +84,8 @@ final class IntervalParser {
                 }
             }
         } else {
-            String parts = Ascii.toLowerCase(text).strip().replaceFirst("^@", "");
+            String parts =
+                    Ascii.toLowerCase(text).strip().replaceFirst("^@", "").replaceAll("([+-])\\s+", "$1");
             sign = parts.endsWith(" ago") ? -1 : 1;
             readParts(parts.replaceFirst(" ago$", ""));
         }

@@ -1,0 +1,126 @@
+package io.tidewater.dialect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.ExpressionGenerator;
+import io.tidewater.testkit.corpus.Probe;
+import io.tidewater.testkit.corpus.Tpch;
+import io.tidewater.testkit.corpus.Verdicts;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares translations, run by DuckDB, with a real PostgreSQL on the same rows. */
+class DifferentialTest {
+    private static final long SEED = Long.getLong("tidewater.seed", 1);
+    private static final int EXPRESSIONS = Integer.getInteger("tidewater.expressions", 1500);
+
+    private static TestPostgres server;
+    private static Connection postgres;
+    private static DuckDbMirror mirror;
+
+    @BeforeAll
+    static void load() throws SQLException {
+        server = TestPostgres.start(15, "jit = off");
+        Corpus.createDatabase(server, "shop");
+        postgres = server.connect("shop");
+        Corpus.createShop(postgres);
+        Corpus.changeShop(postgres);
+        mirror = new DuckDbMirror(postgres);
+    }
+
+    @AfterAll
+    static void close() throws Exception {
+        server.close();
+        mirror.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "America/New_York"})
+    void ordinaryQueriesGetTheSameAnswer(String zone) throws SQLException {
+        List<Probe> queries = Corpus.queries("ordinary");
+        Verdicts verdicts = compare("ordinary", queries, zone, 0);
+        assertThat(queries).hasSizeGreaterThanOrEqualTo(300);
+        assertThat(verdicts.same()).isGreaterThanOrEqualTo(queries.size() * 95 / 100);
+        assertThat(verdicts.failedAlike()).isEmpty();
+        assertThat(verdicts.refused()).allMatch(refusal -> refusal.contains("0A000"));
+    }
+
+    @Test
+    void floatingPointAnswersAgreeToTwelveDigits() throws SQLException {
+        List<Probe> queries = Corpus.queries("approximate");
+        assertThat(compare("approximate", queries, "UTC", 1e-12).same()).isEqualTo(queries.size());
+    }
+
+    @Test
+    void errorsHaveTheSameState() throws SQLException {
+        List<Probe> queries = Corpus.queries("errors");
+        assertThat(compare("errors", queries, "UTC", 0).failedAlike()).hasSameSizeAs(queries);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "Asia/Kathmandu"})
+    void cornersAreAnsweredAlikeOrRefused(String zone) throws SQLException {
+        assertThat(compare("corners", Corpus.queries("corners"), zone, 0).same())
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "America/New_York"})
+    void generatedExpressionsAreAnsweredAlikeOrRefused(String zone) throws SQLException {
+        Verdicts verdicts =
+                compare("generated", ExpressionGenerator.queries(SEED + zone.length(), EXPRESSIONS), zone, 0);
+        assertThat(verdicts.refused().size()).isLessThan(EXPRESSIONS / 20);
+    }
+
+    @Test
+    void pushdownNeverChangesTheAnswerOfNestedQueries() throws SQLException {
+        List<Probe> queries = ExpressionGenerator.nestedQueries(SEED, EXPRESSIONS / 3);
+        assertThat(compare("nested", queries, "UTC", 0).same()).isGreaterThan(queries.size() * 95 / 100);
+    }
+
+    @Test
+    void tpchGetsTheSameAnswers() throws SQLException {
+        Corpus.createDatabase(server, "tpch");
+        try (Connection tpch = server.connect("tpch")) {
+            Tpch.create(tpch);
+            try (var copy = new DuckDbMirror(tpch)) {
+                Verdicts verdicts = Verdicts.of(
+                        Tpch.queries(),
+                        probe -> Answer.of(tpch, probe),
+                        probe -> copy.answer(probe, ZoneOffset.UTC),
+                        0);
+                assertThat(report("tpch", verdicts).same()).isEqualTo(22);
+            }
+        }
+    }
+
+    private static Verdicts compare(String name, List<Probe> queries, String zone, double tolerance)
+            throws SQLException {
+        Corpus.execute(postgres, "SET TimeZone = '" + zone + "'");
+        return report(
+                name + "-" + zone.replaceFirst(".*/", ""),
+                Verdicts.of(
+                        queries,
+                        probe -> Answer.of(postgres, probe),
+                        probe -> mirror.answer(probe, ZoneId.of(zone)),
+                        tolerance));
+    }
+
+    private static Verdicts report(String name, Verdicts verdicts) {
+        verdicts.save(Path.of("target", "differential", name + ".txt"));
+        assertThat(verdicts.wrong()).isEmpty();
+        return verdicts;
+    }
+}

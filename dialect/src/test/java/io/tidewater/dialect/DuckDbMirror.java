@@ -1,0 +1,261 @@
+package io.tidewater.dialect;
+
+import io.tidewater.dialect.render.Carriers;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.Probe;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBWritableVector;
+
+/**
+ * A copy of a PostgreSQL database in DuckDB, which answers through translations. Its scans drop every row that a
+ * translation allows them to, so that an unsound hint shows as a wrong answer.
+ */
+final class DuckDbMirror implements AutoCloseable {
+    private final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+    private final Map<String, Relation.Table> tables = new HashMap<>();
+
+    DuckDbMirror(Connection postgres) throws SQLException {
+        for (JavaFunction function : Engine.functions()) {
+            register(function);
+        }
+        for (String statement : Engine.setUp()) {
+            Corpus.execute(duck, statement);
+        }
+        for (List<String> table : rows(postgres, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
+            copy(postgres, table.getFirst());
+        }
+    }
+
+    Answer answer(Probe probe, ZoneId zone) {
+        try {
+            int[] marks = {0};
+            String sql = probe.parameters().isEmpty()
+                    ? probe.sql()
+                    : Pattern.compile("\\?").matcher(probe.sql()).replaceAll(_ -> "\\$" + ++marks[0]);
+            Translation translation =
+                    Translator.translate(sql, List.of(), zone, (_, name) -> Optional.ofNullable(tables.get(name)));
+            return run(translation, translation.bind(new FixedExecution(probe.parameters())), zone);
+        } catch (PgException e) {
+            return new Answer.Failure(e.state().code(), e.getMessage() + (e.detail() == null ? "" : ": " + e.detail()));
+        } catch (RuntimeException e) {
+            return new Answer.Failure(SqlState.INTERNAL_ERROR.code(), e + " at " + e.getStackTrace()[0]);
+        }
+    }
+
+    private Answer run(Translation translation, Binding binding, ZoneId zone) {
+        String sql = Pattern.compile("tidewater_scan\\((\\d+)\\)")
+                .matcher(translation.sql())
+                .replaceAll(scan ->
+                        Matcher.quoteReplacement(ScanSql.of(translation, binding, Integer.parseInt(scan.group(1)))));
+        // The driver misreads early and infinite dates, so they come as the engine's text, after the name of their
+        // type.
+        String columns = IntStream.rangeClosed(1, translation.columns().size())
+                .mapToObj(i -> (translation.columns().get(i - 1).type().kind().isDateTime()
+                                ? "typeof(?) || ' ' || ?"
+                                : "?")
+                        .replace("?", "#" + i))
+                .collect(Collectors.joining(", "));
+        try (PreparedStatement statement = duck.prepareStatement("SELECT " + columns + " FROM (" + sql + ")")) {
+            for (int i = 0; i < binding.parameters().size(); i++) {
+                statement.setObject(i + 1, binding.parameters().get(i));
+            }
+            List<List<String>> rows = new ArrayList<>();
+            for (ResultSet result = statement.executeQuery(); result.next(); ) {
+                List<String> row = new ArrayList<>();
+                for (ResultColumn column : translation.columns()) {
+                    row.add(text(result, row.size() + 1, column.type(), zone));
+                }
+                rows.add(row);
+            }
+            return new Answer.Table(
+                    translation.columns().stream()
+                            .map(column -> new Answer.Column(column.name(), typeName(column.type())))
+                            .toList(),
+                    rows);
+        } catch (SQLException e) {
+            throw Engine.error(e.getMessage().split("\n\tat ", 2)[0]);
+        }
+    }
+
+    private static String typeName(SqlType type) {
+        return PgType.byOid(type.oid()).map(PgType::typeName).orElse(type.kind().catalogName());
+    }
+
+    /** Insists on the engine types that {@link ResultColumn} promises. */
+    private static String text(ResultSet result, int index, SqlType type, ZoneId zone) throws SQLException {
+        String engineType = result.getMetaData().getColumnTypeName(index);
+        if (result.getObject(index) == null) {
+            return null;
+        } else if (type.kind().isDateTime()) {
+            String text = result.getString(index)
+                    .replaceFirst("^" + type.engineName() + " ", "")
+                    .replaceFirst(" \\(BC\\)(.*)", "$1 BC");
+            return ValueText.print(ValueText.parse(text, type, ZoneOffset.UTC), type, zone);
+        } else if (engineType.equals("VARCHAR")) {
+            return result.getString(index);
+        } else if (!engineType.equals(type.engineName())
+                && !(type.is(Kind.NUMERIC) && engineType.startsWith("DECIMAL"))) {
+            throw new IllegalStateException("A " + type + " came as " + engineType);
+        }
+        Object value = switch (type.kind()) {
+            case FLOAT4 -> (double) result.getFloat(index);
+            case BYTEA -> ValueText.bytea(result.getBytes(index));
+            default -> result.getObject(index);
+        };
+        return ValueText.print(value, type, zone);
+    }
+
+    /** The driver shows the infinities as distant years. */
+    private static long micros(LocalDateTime local) {
+        return Math.abs(local.getYear()) > 290_000
+                ? Long.signum(local.getYear()) * Long.MAX_VALUE
+                : Timestamps.micros(local);
+    }
+
+    private void copy(Connection postgres, String name) throws SQLException {
+        List<Relation.Attribute> columns = new ArrayList<>();
+        List<Integer> key = new ArrayList<>();
+        for (List<String> column : rows(postgres, """
+                SELECT attname, CASE typtype WHEN 'e' THEN 'enum ' ELSE '' END || format_type(atttypid, atttypmod), attnum = ANY(conkey)
+                FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
+                WHERE attrelid = '%s'::regclass AND attnum > 0 ORDER BY attnum""".formatted(name))) {
+            columns.add(new Relation.Attribute(columns.size() + 1, column.get(0), columnType(column.get(1))));
+            if (column.get(2).equals("t")) {
+                key.add(columns.size());
+            }
+        }
+        tables.put(name, new Relation.Table("public", name, columns, key));
+        String names =
+                columns.stream().map(column -> "f" + column.id() + " VARCHAR").collect(Collectors.joining(", "));
+        Corpus.execute(duck, "CREATE OR REPLACE TABLE texts (" + names + ")");
+        Corpus.execute(postgres, "SET TimeZone = 'UTC'");
+        try (var appender = duck.unwrap(DuckDBConnection.class).createAppender("texts")) {
+            for (List<String> row : rows(postgres, "TABLE " + name)) {
+                appender.beginRow();
+                for (String value : row) {
+                    appender.append(value);
+                }
+                appender.endRow();
+            }
+        }
+        String values = columns.stream().map(DuckDbMirror::fromText).collect(Collectors.joining(", "));
+        Corpus.execute(duck, "CREATE TABLE " + name + " AS SELECT " + values + " FROM texts");
+    }
+
+    private static SqlType columnType(String name) {
+        DataType fixed = name.startsWith("numeric(") ? TypeNames.parse(name) : null;
+        return fixed != null ? SqlType.numeric(fixed.precision(), fixed.scale()) : SqlType.parse(name);
+    }
+
+    private static String fromText(Relation.Attribute column) {
+        String text = "f" + column.id();
+        SqlType type = column.type();
+        String value = switch (type.kind()) {
+            case BYTEA -> "unhex(substr(" + text + ", 3))";
+            case DATE -> "replace(" + text + ", ' BC', ' (BC)')::DATE";
+            default -> type.travelsAsText() ? text : text + "::" + type.engineName();
+        };
+        return value + " AS " + text;
+    }
+
+    private static List<List<String>> rows(Connection postgres, String sql) {
+        return ((Answer.Table) Answer.of(postgres, Probe.of(sql))).rows();
+    }
+
+    private void register(JavaFunction function) throws SQLException {
+        // The driver cannot write an infinite timestamp.
+        boolean timestamp = function.result() == JavaFunction.Carrier.TIMESTAMP;
+        try (var builder = DuckDBFunctions.scalarFunction()) {
+            for (JavaFunction.Carrier carrier : function.parameters()) {
+                builder.withParameter(DuckDBColumnType.valueOf(carrier.name()));
+            }
+            builder.withName(function.name() + (timestamp ? "_micros" : ""))
+                    .withReturnType(
+                            timestamp
+                                    ? DuckDBColumnType.BIGINT
+                                    : DuckDBColumnType.valueOf(function.result().name()))
+                    .withNullInNullOut()
+                    .withVectorizedFunction((input, output) -> input.stream().forEach(row -> {
+                        Object[] arguments = IntStream.range(
+                                        0, function.parameters().size())
+                                .mapToObj(i -> read(input.vector(i), row))
+                                .toArray();
+                        write(
+                                output,
+                                row,
+                                Arrays.asList(arguments).contains(null)
+                                        ? null
+                                        : function.body().apply(arguments));
+                    }))
+                    .register(duck);
+        }
+        if (timestamp) {
+            String names = IntStream.range(0, function.parameters().size())
+                    .mapToObj(i -> "a" + i)
+                    .collect(Collectors.joining(", ", "(", ")"));
+            Corpus.execute(
+                    duck,
+                    "CREATE MACRO " + function.name() + names + " AS "
+                            + Carriers.timestamp(function.name() + "_micros" + names));
+        }
+    }
+
+    private static Object read(DuckDBReadableVector vector, long row) {
+        return vector.isNull(row)
+                ? null
+                : switch (vector.getType()) {
+                    case BOOLEAN -> vector.getBoolean(row);
+                    case BIGINT -> vector.getLong(row);
+                    case DOUBLE -> vector.getDouble(row);
+                    case TIMESTAMP -> micros(vector.getLocalDateTime(row));
+                    default -> vector.getString(row);
+                };
+    }
+
+    private static void write(DuckDBWritableVector vector, long row, Object value) {
+        switch (value) {
+            case null -> vector.setNull(row);
+            case Boolean truth -> vector.setBoolean(row, truth);
+
+            case Long number -> vector.setLong(row, number);
+            case Double number -> vector.setDouble(row, number);
+            default -> vector.setString(row, (String) value);
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        duck.close();
+    }
+}

@@ -1,0 +1,140 @@
+package io.tidewater.dialect;
+
+import static io.tidewater.dialect.SmallCatalog.AMOUNT;
+import static io.tidewater.dialect.SmallCatalog.AT;
+import static io.tidewater.dialect.SmallCatalog.ID;
+import static io.tidewater.dialect.SmallCatalog.NOTE;
+import static io.tidewater.dialect.SmallCatalog.OWNER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.filter.TopN;
+import io.tidewater.table.schema.Value;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What reaches the scans. That it never changes an answer is for {@link DifferentialTest} to show. */
+class PushdownTest {
+    private static final Filter ID_IS_7 = Filter.equal(ID, number(7));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM b WHERE 7 = id",
+                "SELECT * FROM b WHERE id = twice(3) + 1.0",
+                "SELECT * FROM b WHERE NOT id <> 7 AND id % 2 = 1",
+                "SELECT * FROM a JOIN b USING (id) WHERE a.id = 7",
+                "SELECT * FROM a, b WHERE a.owner = b.id AND a.owner = 7",
+                "SELECT * FROM a LEFT JOIN b ON b.id = a.id WHERE a.id = 7",
+                "SELECT * FROM a LEFT JOIN b ON b.id = 7",
+                "SELECT * FROM a WHERE id = 7 AND NOT EXISTS (SELECT FROM b WHERE b.id = a.id)",
+                "SELECT * FROM b WHERE id IN (SELECT id FROM a WHERE id = 7)",
+                "SELECT (SELECT sum(amount) FROM b WHERE b.id = a.id) FROM a WHERE id = 7",
+                "SELECT * FROM (SELECT id, count(*) FROM b GROUP BY id) t WHERE id = 7",
+                "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id ORDER BY at) FROM b) t WHERE id = 7",
+                "SELECT * FROM (SELECT id FROM a UNION SELECT id FROM b) t WHERE id = 7",
+                "WITH one AS (SELECT * FROM a WHERE id = 7 LIMIT 1) SELECT * FROM one JOIN b USING (id)",
+                "WITH every AS (SELECT * FROM b) SELECT * FROM every WHERE id = 7"
+            })
+    void anEqualityReachesTheScan(String sql) {
+        assertThat(bounds(sql, "b").filter()).isEqualTo(ID_IS_7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM b LEFT JOIN a ON a.id = b.id AND b.id = 7",
+                "SELECT * FROM a LEFT JOIN b USING (owner) WHERE b.id IS NULL",
+                "SELECT * FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.id = b.id AND a.id = 7)",
+                "SELECT * FROM (SELECT id FROM b LIMIT 5) t WHERE id = 7",
+                "SELECT * FROM (SELECT id, rank() OVER (ORDER BY at) FROM b) t WHERE id = 7",
+                "WITH twice AS (SELECT * FROM b) SELECT * FROM twice x, twice y WHERE x.id = 7"
+            })
+    void aConditionThatWouldChangeTheAnswerDoesNot(String sql) {
+        assertThat(bounds(sql, "b").filter()).isEqualTo(Filter.TRUE);
+    }
+
+    @Test
+    void operandsAreComputedForEachRunInTheColumnsForm() {
+        assertThat(bounds("SELECT * FROM a WHERE amount > $1", "a", "10.005").filter())
+                .isEqualTo(Filter.above(AMOUNT, number(1000), false));
+        assertThat(bounds("SELECT * FROM a WHERE owner = ANY($1)", "a", "{1,NULL,2}")
+                        .filter())
+                .isEqualTo(new Filter.In(OWNER, List.of(number(1), number(2))));
+        assertThat(bounds("SELECT * FROM a WHERE at >= now() - $1::interval", "a", "1 second")
+                        .filter())
+                .isEqualTo(Filter.above(AT, number(FixedExecution.NOW - Timestamps.SECOND), true));
+        assertThat(bounds("SELECT * FROM a WHERE note LIKE $1", "a", "ab_c%").filter())
+                .isEqualTo(Filter.startsWith(NOTE, "ab".getBytes(UTF_8)));
+        assertThat(bounds("SELECT * FROM a WHERE $1 IS NULL OR id = $1", "a", "7")
+                        .filter())
+                .isEqualTo(ID_IS_7);
+        assertThat(bounds("SELECT * FROM a WHERE $1 IS NULL OR id = $1", "a", new String[] {null})
+                        .filter())
+                .isEqualTo(Filter.TRUE);
+        assertThat(bounds("SELECT * FROM a WHERE id = 7.5", "a").filter()).isEqualTo(Filter.FALSE);
+    }
+
+    @Test
+    void aTruncatedColumnIsBoundedMoreWidely() {
+        assertThat(bounds("SELECT * FROM a WHERE at::date = current_date", "a").filter())
+                .isEqualTo(Filter.and(
+                        Filter.above(AT, number(FixedExecution.NOW), true),
+                        Filter.below(AT, number(FixedExecution.NOW + Timestamps.DAY), true)));
+    }
+
+    @Test
+    void aLimitReachesOnlyAScanThatTestsTheWholeCondition() {
+        assertThat(bounds("SELECT * FROM a WHERE owner = 1 ORDER BY at DESC, id LIMIT $1 OFFSET 5", "a", "50")
+                        .topN())
+                .isEqualTo(new TopN(AT, true, true, 55));
+        assertThat(bounds("SELECT * FROM a WHERE owner % 2 = 1 ORDER BY at LIMIT 5", "a")
+                        .topN())
+                .isNull();
+        assertThat(bounds("SELECT count(*) OVER () FROM a ORDER BY at LIMIT 5", "a")
+                        .topN())
+                .isNull();
+    }
+
+    @Test
+    void anOuterJoinReducesOnlyItsOptionalSide() {
+        Translation translation = SmallCatalog.translate("SELECT 1 FROM a LEFT JOIN b ON b.owner = a.id");
+        assertThat(scan(translation, "a").semiJoins()).isEmpty();
+        assertThat(scan(translation, "b").semiJoins())
+                .containsExactly(new SemiJoin(OWNER, scan(translation, "a").index(), ID));
+    }
+
+    @Test
+    void aScanDeliversOnlyTheColumnsThatAreUsed() {
+        Translation translation = SmallCatalog.translate(
+                "WITH every AS (SELECT * FROM (SELECT * FROM a) t) SELECT sum(amount) FROM every WHERE owner > 1");
+        assertThat(scan(translation, "a").outputs())
+                .extracting(output -> output.column().id())
+                .containsExactly(OWNER, AMOUNT);
+    }
+
+    private static Binding.ScanBounds bounds(String sql, String table, String... parameters) {
+        Translation translation = SmallCatalog.translate(sql);
+        return translation
+                .bind(new FixedExecution(Arrays.asList(parameters)))
+                .scans()
+                .get(scan(translation, table).index());
+    }
+
+    private static ScanPlan scan(Translation translation, String table) {
+        return translation.scans().stream()
+                .filter(scan -> scan.table().name().equals(table))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Value number(long value) {
+        return new Value.OfLong(value);
+    }
+}

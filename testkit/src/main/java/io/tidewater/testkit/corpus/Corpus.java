@@ -1,0 +1,54 @@
+package io.tidewater.testkit.corpus;
+
+import com.google.common.io.Resources;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+
+/** The shop, and the files of queries about it. */
+public final class Corpus {
+    private Corpus() {}
+
+    /** An empty database that sorts by bytes and knows Unicode's letter cases, as Tidewater does. */
+    public static void createDatabase(TestPostgres postgres, String name) throws SQLException {
+        try (Connection admin = postgres.connect("postgres")) {
+            execute(admin, "CREATE DATABASE " + name + " TEMPLATE template0 LC_COLLATE 'C' LC_CTYPE 'C.UTF-8'");
+        }
+    }
+
+    public static void createShop(Connection postgres) throws SQLException {
+        execute(postgres, resource(Corpus.class, "schema.sql"));
+    }
+
+    public static void changeShop(Connection postgres) throws SQLException {
+        execute(postgres, resource(Corpus.class, "changes.sql"));
+    }
+
+    /** The queries of {@code ordinary}, {@code approximate}, {@code corners} or {@code errors}. */
+    public static List<Probe> queries(String name) {
+        return resource(Corpus.class, name + ".sql")
+                .lines()
+                .filter(line -> !line.isBlank() && !line.startsWith("--"))
+                .map(Probe::parse)
+                .toList();
+    }
+
+    public static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    static String resource(Class<?> neighbour, String name) {
+        try {
+            return Resources.toString(Resources.getResource(neighbour, name), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

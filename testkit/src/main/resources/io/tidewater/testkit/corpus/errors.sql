@@ -1,0 +1,53 @@
+-- Each must fail with PostgreSQL's SQLSTATE.
+SELECT FROM WHERE
+SELECT 1 +
+SELECT 1 < 2 < 3
+SELECT nothing FROM orders
+SELECT * FROM nowhere
+SELECT x.id FROM orders
+SELECT id FROM orders, customers
+SELECT 1 FROM orders, orders
+SELECT status, total FROM orders GROUP BY status
+SELECT (SELECT o.total) FROM orders o GROUP BY status
+SELECT id FROM orders WHERE count(*) > 1
+SELECT sum(count(*)) FROM orders
+SELECT id FROM orders WHERE rank() OVER () = 1
+SELECT rank() FROM orders
+SELECT id FROM orders ORDER BY 2
+SELECT DISTINCT status FROM orders ORDER BY id
+SELECT DISTINCT ON (status) id FROM orders ORDER BY id
+SELECT id FROM orders WHERE id
+SELECT id FROM orders WHERE status = 1
+SELECT id FROM orders WHERE id = 'x'
+SELECT id FROM orders WHERE id = ? -- x
+SELECT id FROM orders WHERE due = '2024-02-30'
+SELECT round(weight, 2) FROM orders
+SELECT sum(status) FROM orders
+SELECT meta FROM orders GROUP BY meta
+SELECT CASE WHEN id > 1 THEN id ELSE status END FROM orders
+SELECT id FROM orders UNION SELECT id, name FROM customers
+SELECT due::int FROM orders
+SELECT status::int FROM orders
+SELECT id / 0 FROM orders
+SELECT customer_id % (id - id) FROM orders
+SELECT total / 0 FROM orders
+SELECT weight / 0 FROM orders
+SELECT 1 / 0
+SELECT customer_id * 2147483647 FROM orders
+SELECT (id * 100)::smallint FROM orders
+SELECT total::numeric(3,1) FROM orders
+SELECT weight * 1e308::float8 FROM orders
+SELECT sqrt(-weight) FROM orders
+SELECT ln(total - total) FROM orders
+SELECT (SELECT id FROM orders)
+SELECT id FROM orders LIMIT -1
+SELECT substr(notes, 1, -1) FROM orders
+SELECT notes ~ '(' FROM orders
+SELECT date_trunc('fortnight', placed_at) FROM orders
+SELECT placed_at AT TIME ZONE 'Mars/Olympus' FROM orders
+SELECT make_date(2024, 13, id) FROM customers
+SELECT notes::json FROM orders
+SELECT jsonb_array_length(attrs) FROM products
+SELECT generate_series(1, 5, 0)
+SELECT percentile_cont(2) WITHIN GROUP (ORDER BY total) FROM orders
+SELECT sum(id) OVER (ORDER BY id ROWS -1 PRECEDING) FROM orders
