@@ -16,8 +16,11 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ClientCall;
+import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
@@ -28,6 +31,7 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 final class PeerChannels implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RECONNECT_EVERY = Duration.ofMillis(100);
+    private static final Duration ABANDON_AFTER = Duration.ofSeconds(3);
 
     /** Held, or the level would be collected with it. */
     private static final Logger GRPC_LOG = Logger.getLogger(ManagedChannel.class.getPackageName());
@@ -37,8 +41,7 @@ final class PeerChannels implements AutoCloseable {
     }
 
     private final Map<PeerRpc, MethodDescriptor<byte[], byte[]>> methods = new EnumMap<>(PeerRpc.class);
-    private final Map<NodeSpec, ManagedChannel> channels = new HashMap<>();
-    private volatile long reconnectedAt = System.nanoTime();
+    private final Map<NodeSpec, Link> links = new HashMap<>();
 
     PeerChannels(Group group, ClusterTls tls) {
         SslContext encryption = clientContext(tls);
@@ -46,15 +49,17 @@ final class PeerChannels implements AutoCloseable {
             methods.put(rpc, rpc.method(group));
         }
         for (NodeSpec member : group.members()) {
-            channels.put(
+            links.put(
                     member,
-                    NettyChannelBuilder.forAddress(member.host(), member.peerPort())
+                    new Link(NettyChannelBuilder.forAddress(member.host(), member.peerPort())
                             .proxyDetector(_ -> null)
                             .sslContext(encryption)
                             .directExecutor()
                             .disableRetry()
+                            .flowControlWindow(
+                                    PeerRpc.MAX_MESSAGE_BYTES) // A fixed window needs no ping after each reply.
                             .maxInboundMessageSize(PeerRpc.MAX_MESSAGE_BYTES)
-                            .build());
+                            .build()));
         }
     }
 
@@ -77,16 +82,18 @@ final class PeerChannels implements AutoCloseable {
     CompletableFuture<byte[]> call(NodeSpec member, PeerRpc rpc, byte[] request, Duration timeout) {
         var reply = new CompletableFuture<byte[]>();
         var options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), MILLISECONDS);
-        var call = Objects.requireNonNull(channels.get(member)).newCall(methods.get(rpc), options);
+        Link link = Objects.requireNonNull(links.get(member));
+        var call = newCall(link, rpc, options);
         ClientCalls.asyncUnaryCall(call, request, new StreamObserver<>() {
             @Override
             public void onNext(byte[] value) {
+                link.heardAt = System.nanoTime();
                 reply.complete(value);
             }
 
             @Override
             public void onError(Throwable failure) {
-                reconnectSoon();
+                link.recoverFrom(failure);
                 reply.completeExceptionally(failure);
             }
 
@@ -96,17 +103,42 @@ final class PeerChannels implements AutoCloseable {
         return reply;
     }
 
-    /** Left alone, gRPC waits up to two minutes before it tries a restarted peer again. */
-    private void reconnectSoon() {
-        long now = System.nanoTime();
-        if (now - reconnectedAt > RECONNECT_EVERY.toNanos()) {
-            reconnectedAt = now;
-            channels.values().forEach(ManagedChannel::resetConnectBackoff);
+    /** A call that is made while serving another would be cancelled with it, though others may share its answer. */
+    private ClientCall<byte[], byte[]> newCall(Link link, PeerRpc rpc, CallOptions options) {
+        Context serving = Context.ROOT.attach();
+        try {
+            return link.channel.newCall(methods.get(rpc), options);
+        } finally {
+            Context.ROOT.detach(serving);
         }
     }
 
     @Override
     public void close() {
-        channels.values().forEach(ManagedChannel::shutdownNow);
+        links.values().forEach(link -> link.channel.shutdownNow());
+    }
+
+    private static final class Link {
+        final ManagedChannel channel;
+        volatile long heardAt = System.nanoTime();
+        private volatile long retriedAt = System.nanoTime();
+
+        Link(ManagedChannel channel) {
+            this.channel = channel;
+        }
+
+        /** Left alone, gRPC and TCP each wait up to two minutes before they try a peer again. */
+        void recoverFrom(Throwable failure) {
+            long now = System.nanoTime();
+            if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                if (now - heardAt > ABANDON_AFTER.toNanos()) {
+                    heardAt = now;
+                    channel.enterIdle();
+                }
+            } else if (now - retriedAt > RECONNECT_EVERY.toNanos()) {
+                retriedAt = now;
+                channel.resetConnectBackoff();
+            }
+        }
     }
 }

@@ -1,7 +1,9 @@
 package io.tidewater.consensus;
 
 import io.tidewater.base.ClusterTls;
+import io.tidewater.base.NodeSpec;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +183,10 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         if (division().getInfo().getCurrentTerm() < term) {
             throw new IOException("Ratis did not adopt term " + term);
         }
+    }
+
+    void reconnect(NodeSpec peer) {
+        server.getServerRpc().handleException(RaftPeerId.valueOf(peer.name()), new SocketTimeoutException(), true);
     }
 
     Optional<Leadership> leadership() {

@@ -7,9 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Throwables;
 import io.tidewater.base.ClusterTls;
+import io.tidewater.base.Listening;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,6 +64,9 @@ public final class Replica implements AutoCloseable {
         replica.every(Duration.ofMillis(20), replica::supervise);
         replica.every(Duration.ofMillis(50), () -> replica.current().ifPresent(RatisRun::seekAdmission));
         replica.every(Duration.ofMillis(200), replica::compactLog);
+        var watch =
+                new PeerWatch(config, replica.peers, peer -> replica.current().ifPresent(run -> run.reconnect(peer)));
+        replica.every(Duration.ofSeconds(1), watch::poll);
         return replica;
     }
 
@@ -102,7 +104,8 @@ public final class Replica implements AutoCloseable {
     private RatisRun startRun() throws IOException {
         Files.createDirectories(config.directory());
         requireSameRoster();
-        requireFreePort();
+        // Ratis reports a taken port only after it has loaded the log, and then leaves threads behind.
+        Listening.requirePossible(config.self().host(), config.self().peerPort());
         var repair = new DiskRepair(config, acceptsLoss);
         while (true) {
             RatisRun started = null;
@@ -132,16 +135,6 @@ public final class Replica implements AutoCloseable {
             throw new IOException(("The voters were %s, and the cluster's file now makes them %s. They cannot change;"
                             + " for store nodes, name the old ones in store.voters.")
                     .formatted(before, now));
-        }
-    }
-
-    /** Ratis reports a taken port only after it has loaded the log, and then leaves threads behind. */
-    private void requireFreePort() throws IOException {
-        try (var probe = new ServerSocket()) {
-            probe.bind(new InetSocketAddress(config.self().host(), config.self().peerPort()));
-        } catch (IOException e) {
-            throw new IOException(
-                    "Cannot listen on port %d: %s".formatted(config.self().peerPort(), e.getMessage()), e);
         }
     }
 

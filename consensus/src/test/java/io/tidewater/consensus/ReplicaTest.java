@@ -5,15 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.ClusterTls;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Secret;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +69,24 @@ class ReplicaTest {
             Leadership leadership = group.leadership();
             group.stop(group.after(leader, 1), group.after(leader, 2));
             assertThatThrownBy(() -> leadership.confirm().join()).hasCauseInstanceOf(NotLeaderException.class);
+        }
+    }
+
+    @Test
+    void queriesThatShareQuorumChecksDoNotCancelEachOther() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY);
+                var channels = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
+            group.startAll();
+            var leader = group.group.members().get(group.leader());
+            List<Long> failures = Environment.SYSTEM.inParallel(
+                    Collections.nCopies(8, leader),
+                    member -> Stream.generate(
+                                    () -> channels.call(member, PeerRpc.QUERY, new byte[0], Duration.ofSeconds(60)))
+                            .limit(100)
+                            .filter(reply -> reply.handle((_, failure) -> failure != null)
+                                    .join())
+                            .count());
+            assertThat(failures).containsOnly(0L);
         }
     }
 

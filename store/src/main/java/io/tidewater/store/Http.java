@@ -1,6 +1,7 @@
 package io.tidewater.store;
 
-import io.tidewater.base.UserError;
+import io.tidewater.base.Listening;
+import java.io.IOException;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.client.HttpClient;
@@ -28,7 +29,10 @@ final class Http {
 
     private Http() {}
 
-    static Server serve(String name, String host, int port, @Nullable SSLContext tls, Handler handler) {
+    /** Not yet started. */
+    static Server server(String name, String host, int port, @Nullable SSLContext tls, Handler handler)
+            throws IOException {
+        Listening.requirePossible(host, port);
         var server = new Server(threads(name));
         var configuration = new HttpConfiguration();
         configuration.setSendServerVersion(false);
@@ -47,12 +51,6 @@ final class Http {
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server));
         server.setHandler(handler);
-        try {
-            server.start();
-        } catch (Exception e) {
-            LifeCycle.stop(server);
-            throw new UserError("Cannot listen on %s:%d: %s".formatted(host, port, e.getMessage()), e);
-        }
         return server;
     }
 

@@ -22,7 +22,6 @@ import io.tidewater.store.blob.Peers;
 import io.tidewater.store.blob.Upkeep;
 import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.Member;
-import io.tidewater.store.namespace.Membership;
 import io.tidewater.store.namespace.NamespaceClient;
 import io.tidewater.store.s3.Bucket;
 import io.tidewater.store.s3.S3Handler;
@@ -39,12 +38,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One node of the built-in store. Every node serves S3 and holds bytes; the voters also replicate the namespace. */
 public final class StoreNode implements Node {
-    private static final Duration HEARTBEAT = Duration.ofMillis(500);
+    private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
     private final NodeSpec self;
     private final int requiredCopies;
@@ -55,6 +55,7 @@ public final class StoreNode implements Node {
     private final Peers peers;
     private final Upkeep upkeep;
     private final S3Handler s3;
+    private final Server s3Port;
     private final Chore heartbeat;
     private boolean joined;
 
@@ -85,8 +86,9 @@ public final class StoreNode implements Node {
         var bucket = new Bucket(S3Location.of(config).bucket(), namespace, copies, peers, context.environment());
         this.s3 = new S3Handler(signatures(context), bucket, new Weather(context));
 
-        stopLater(Http.serve("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, token)));
-        stopLater(Http.serve("s3", self.host(), self.port(), tls, s3));
+        LifeCycle.start(
+                stopLater(Http.server("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, token))));
+        this.s3Port = stopLater(Http.server("s3", self.host(), self.port(), tls, s3));
         this.heartbeat = resources.register(new Chore("heartbeat", HEARTBEAT, this::beat));
         resources.register(new Chore("upkeep", Upkeep.PERIOD, upkeep::step));
     }
@@ -138,15 +140,17 @@ public final class StoreNode implements Node {
                     .isDone();
         }
         peers.update(namespace.heartbeat(self.name()));
+        // Until now a refused connection serves clients better, and spares a cold JVM their retries.
+        if (!s3Port.isStarted() && peers.membership().members().size() >= requiredCopies) {
+            LifeCycle.start(s3Port);
+        }
     }
 
     @Override
     public NodeReport report() {
         NodeReport vote = voter == null ? new NodeReport(true, false, List.of(), Map.of()) : voter.report();
         List<String> problems = new ArrayList<>(vote.problems());
-        Membership membership = peers.membership();
-        boolean connected =
-                heartbeat.failure().isEmpty() && membership.members().size() >= requiredCopies;
+        boolean connected = heartbeat.failure().isEmpty() && s3Port.isStarted();
         if (vote.serving()) {
             heartbeat.failure().ifPresent(cause -> problems.add("It cannot reach the namespace. " + cause));
         }

@@ -137,6 +137,9 @@ public final class Upkeep {
     private void scrub() throws IOException {
         scrubCredit = Math.min(PAGE, scrubCredit + (double) holdings * PERIOD.toMillis() / scrubInterval.toMillis());
         int due = (int) scrubCredit;
+        if (due == 0 && holdings > 0 && nextShard != 0) {
+            return; // The count of holdings is refreshed once in each round of sweeps.
+        }
         Query.Page page = namespace.holdings(self, scrubbedThrough, due);
         holdings = page.total();
         scrubCredit -= page.placements().size();
