@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.FileUtils;
@@ -70,7 +71,43 @@ final class DiskRepair {
                 return true;
             }
         }
-        return false;
+        return replaceEmptiedMetadata(segments);
+    }
+
+    /**
+     * On a full disk Ratis renames a draft that it failed to write over the file of its term and vote, or over that of
+     * its members. The members are in the log too, and a forgotten vote is no worse than an old disk.
+     */
+    private boolean replaceEmptiedMetadata(List<Segment> segments) throws IOException {
+        Path members = storage.resolve("current/raft-meta.conf");
+        if (Files.exists(members) && Files.size(members) == 0) {
+            Files.delete(members);
+            return true;
+        }
+        Path vote = storage.resolve("current/raft-meta");
+        if (!Files.exists(vote) || Files.size(vote) > 0) {
+            return false;
+        }
+        long term = lastTerm(segments);
+        LOG.warn("This member has lost its term and vote, and goes on from its log's term, {}", term);
+        Files.writeString(vote, "term=%d\nvotedFor=\n".formatted(term), StandardOpenOption.SYNC);
+        return true;
+    }
+
+    /** A group of one has no peer to learn it from, and its terms must not fall. */
+    private static long lastTerm(List<Segment> segments) throws IOException {
+        for (Segment segment : segments.reversed()) {
+            byte[] bytes = Files.readAllBytes(segment.file());
+            int records = scan(bytes).records();
+            if (records > 0) {
+                var input = CodedInputStream.newInstance(bytes, HEADER.length, bytes.length - HEADER.length);
+                for (int skipped = 1; skipped < records; skipped++) {
+                    input.skipRawBytes(input.readRawVarint32() + Integer.BYTES);
+                }
+                return LogEntryProto.parseFrom(input.readBytes()).getTerm();
+            }
+        }
+        return 0;
     }
 
     /** Keeps one such copy for the operator, who may want to rescue something from it. */

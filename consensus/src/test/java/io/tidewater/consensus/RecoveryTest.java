@@ -82,6 +82,26 @@ class RecoveryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aMemberWhoseTermAndVoteAFullDiskEmptiedComesBack(int size) throws IOException {
+        try (var group = new TestGroup(directory, size, RARELY)) {
+            for (int term = 1; term <= 3; term++) {
+                group.startAll();
+                group.write(5);
+                group.awaitAgreement();
+                group.close();
+            }
+            assertThat(group.files(0, "raft-meta")).hasSize(2);
+            for (Path file : group.files(0, "raft-meta")) {
+                Files.write(file, new byte[0]);
+            }
+            group.startAll();
+            group.write(5);
+            group.awaitAgreement();
+        }
+    }
+
     @Test
     void aMajorityVouchesForARestartedMemberWhileAnotherIsDown() throws IOException {
         try (var group = new TestGroup(directory, 5, RARELY)) {
