@@ -1,6 +1,7 @@
 package io.tidewater.source;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
@@ -57,6 +58,11 @@ final class LogChangeSource implements ChangeSource {
     private long publishedIndex;
 
     private Set<Long> unfinished = Set.of();
+    /**
+     * Transactions that are known to be published or rolled back, so that none of their chunks is wanted. After a failover this spares
+     * uploading a giant transaction only to discard it.
+     */
+    private Set<Long> ignored = Set.of();
 
     LogChangeSource(Reign reign, LogReader.RaftLog log, Bounds bounds, Consumer<Boolean> onHistoryChecked) {
         this.reign = reign;
@@ -79,9 +85,9 @@ final class LogChangeSource implements ChangeSource {
         }
         resumedPosition = published.map(SourceCursor::position).orElse(0L);
         publishedIndex = lastPublished.index();
-        unfinished = new HashSet<>(lastPublished.open().keySet());
-        // After a failover this spares reading and uploading a giant transaction only to discard it.
-        unfinished.removeAll(replica.sweeper().rolledBack());
+        ignored = new HashSet<>(replica.sweeper().rolledBack());
+        ignored.addAll(backlog.floor().open().keySet());
+        unfinished = Sets.difference(lastPublished.open().keySet(), ignored).immutableCopy();
         state = unfinished.isEmpty() ? lastPublished : backlog.floor();
         reader = new LogReader(log, state.index());
         open.clear();
@@ -157,8 +163,7 @@ final class LogChangeSource implements ChangeSource {
         state = state.after(index, entry, outcomes);
         Iterator<Head> heads = outcomes.heads.iterator();
         for (Block block : entry instanceof Entry.Batch batch ? batch.blocks() : List.<Block>of()) {
-            if (index > publishedIndex
-                    || block.records().stream().anyMatch(r -> unfinished.contains(r.transaction()))) {
+            if (block.records().stream().anyMatch(record -> isWanted(index, record))) {
                 block.forEach((record, changes) -> pass(index, record, changes, heads, sink));
             } else {
                 block.records().stream()
@@ -173,7 +178,7 @@ final class LogChangeSource implements ChangeSource {
         long transaction = record.transaction();
         switch (record) {
             case LogRecord.Chunk _ -> {
-                if (index > publishedIndex || unfinished.contains(transaction)) {
+                if (isWanted(index, record)) {
                     var ownTables = open.computeIfAbsent(transaction, _ -> new HashMap<>());
                     ChangeCodec.decode(changes, new Forwarder(transaction, ownTables, sink));
                 }
@@ -192,6 +197,12 @@ final class LogChangeSource implements ChangeSource {
             }
             case LogRecord.Abort _ -> {}
         }
+    }
+
+    private boolean isWanted(long index, LogRecord record) {
+        return record instanceof LogRecord.Chunk(long transaction, var _, var _)
+                ? !ignored.contains(transaction) && (index > publishedIndex || unfinished.contains(transaction))
+                : index > publishedIndex;
     }
 
     private void discard(long transaction, ChangeSink sink) {

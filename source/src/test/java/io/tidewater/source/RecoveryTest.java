@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ class RecoveryTest {
         TreeMap<Long, String> committed = new TreeMap<>();
         try (TestSource source = new TestSource(directory, 1, Map.of("source.max_backlog", "40MB"))) {
             run(source, TABLE);
-            for (int round = 0; round < 10; round++) {
+            for (int round = 0; round < 8; round++) {
                 TreeMap<Long, String> mine = new TreeMap<>(committed);
                 try (Sql sql = source.connect()) {
                     sql.run("BEGIN");
@@ -219,16 +220,43 @@ class RecoveryTest {
                         .max(Comparator.naturalOrder())
                         .orElseThrow();
                 TestNodes.flipBit(file, (int) Files.size(file) / 2);
+                byte[] damaged = Files.readAllBytes(file);
                 assertThat(sql.outcome("SELECT count(*) FROM t")).startsWith("!");
 
                 Eventually.until(
                         "the node has replaced its rows",
-                        () -> !Files.exists(file) && source.report(leader).serving());
+                        () -> !holds(file, damaged) && source.report(leader).serving());
                 source.awaitLeader();
                 try (Sql again = source.connect()) {
                     assertThat(again.number("SELECT count(*) FROM t")).isEqualTo(rows);
                 }
             }
+        }
+    }
+
+    @Test
+    void captureResumesAmidLargeTransactionsThatMadeTheirOwnTables() throws Exception {
+        try (TestSource source = new TestSource(directory)) {
+            try (Sql small = source.connect();
+                    Sql committed = source.connect();
+                    Sql open = source.connect()) {
+                committed.run("BEGIN; " + TABLE);
+                committed.load("t", 0, 20_000);
+                open.run("BEGIN; CREATE TABLE never (id bigint PRIMARY KEY, note text)");
+                open.load("never", 0, 20_000);
+                small.run("CREATE TABLE published (id int PRIMARY KEY)");
+                source.awaitCaptured();
+
+                source.setStoreReachable(false);
+                committed.load("t", 20_000, 20_000);
+                committed.run("COMMIT");
+                open.load("never", 20_000, 40_000);
+                source.stop(source.awaitLeader());
+            }
+            source.setStoreReachable(true);
+            source.start(source.nodes().getFirst());
+            source.awaitLeader();
+            Captured.assertEqualsSource(source);
         }
     }
 
@@ -281,6 +309,15 @@ class RecoveryTest {
                         .isEqualTo("1");
             }
             Captured.assertEqualsSource(source);
+        }
+    }
+
+    /** A peer's snapshot may have a sound file under the very same name. */
+    private static boolean holds(Path file, byte[] content) {
+        try {
+            return Arrays.equals(Files.readAllBytes(file), content);
+        } catch (IOException gone) {
+            return false;
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
  */
 public record Block(List<LogRecord> records, int[] lengths, Span compressed) {
     /** The most that a block may hold: a row of the greatest size, twice, and the rest of its chunk. */
-    static final int MAX_BYTES = 192 << 20;
+    public static final int MAX_BYTES = 192 << 20;
 
     private static final int LEVEL = 1;
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ArrayBlockingQueue<>(16);

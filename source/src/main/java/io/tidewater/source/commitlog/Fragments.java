@@ -19,6 +19,8 @@ public final class Fragments {
 
     public static List<ByteBuffer> split(Entry entry) {
         byte[] bytes = EntryCodec.encode(entry);
+        // Refused here, it fails one leader. In the log, it would stop every replica.
+        check(bytes.length <= MAX_ENTRY_BYTES);
         int head = Math.min(bytes.length, MAX_FRAGMENT_BYTES - Integer.BYTES);
         List<ByteBuffer> fragments = new ArrayList<>();
         fragments.add(ByteBuffer.allocate(Integer.BYTES + head)

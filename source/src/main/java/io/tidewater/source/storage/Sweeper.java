@@ -5,12 +5,12 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.source.storage.RowBatch.Span;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class Sweeper {
     private static final byte[] CHORE_PREFIX = {0, 0, 0, 0, 'c'};
-    private static final int SLICE_ROWS = 2_000;
+    private static final int SLICE_ROWS = 1_000;
     private static final int SLICE_BYTES = 4 << 20;
 
     /** What is to be done with the ranges of a chore. */
@@ -107,45 +107,62 @@ public final class Sweeper {
         }
     }
 
-    /** Finds rows without holding up commits, then looks at them again under the lock. Returns what is left. */
+    /** Finds the next row of the chore without holding up commits, and resolves a few from there. Returns what is left. */
     private KeyRange resolveSlice(Chore chore, KeyRange range) {
-        List<byte[]> keys = new ArrayList<>();
-        byte[] resumeAt = range.to();
+        KeyRange rest = skipUnconcerned(chore, range);
+        if (rest.isEmpty()) {
+            return rest;
+        }
+        long start;
+        writeLock.lock();
+        try {
+            start = System.nanoTime();
+            rest = resolve(chore, rest);
+        } finally {
+            writeLock.unlock();
+        }
+        // Commits need the lock too, and come first.
+        LockSupport.parkNanos(2 * (System.nanoTime() - start));
+        return rest;
+    }
+
+    private KeyRange skipUnconcerned(Chore chore, KeyRange range) {
         try (RowSnapshot snapshot = store.snapshot();
                 RowSnapshot.Cursor cursor = snapshot.scanOnce(range)) {
+            for (int seen = 0; cursor.next(); seen++) {
+                if (seen == 100 * SLICE_ROWS || concerns(chore, cursor.value())) {
+                    return new KeyRange(cursor.key(), range.to());
+                }
+            }
+        }
+        return new KeyRange(range.to(), range.to());
+    }
+
+    private KeyRange resolve(Chore chore, KeyRange range) {
+        RowBatch batch = new RowBatch(0);
+        byte[] resumeAt = range.to();
+        try (RowSnapshot now = store.snapshot();
+                RowSnapshot.Cursor cursor = now.scanOnce(range)) {
             long bytes = 0;
             for (int seen = 0; cursor.next(); seen++) {
-                if (keys.size() == SLICE_ROWS || bytes >= SLICE_BYTES || seen == 100 * SLICE_ROWS) {
+                if (seen == SLICE_ROWS || bytes >= SLICE_BYTES) {
                     resumeAt = cursor.key();
                     break;
                 }
                 byte[] stored = cursor.value();
+                bytes += stored.length;
                 if (concerns(chore, stored)) {
-                    keys.add(cursor.key());
-                    bytes += stored.length;
-                }
-            }
-        }
-        locked(() -> resolve(chore, keys));
-        return new KeyRange(resumeAt, range.to());
-    }
-
-    private void resolve(Chore chore, List<byte[]> keys) {
-        RowBatch batch = new RowBatch(0);
-        try (RowSnapshot now = store.snapshot()) {
-            for (byte[] key : keys) {
-                byte[] stored = now.get(key);
-                if (stored != null && concerns(chore, stored)) {
                     byte[] row = chore.task() == Task.UNDO ? Provisional.before(stored) : null;
                     if (row == null) {
-                        batch.delete(Span.of(key));
+                        batch.delete(Span.of(cursor.key()));
                     } else {
-                        batch.put(Span.of(key), Span.of(row));
+                        batch.put(Span.of(cursor.key()), Span.of(row));
                     }
                 }
             }
         }
         store.write(batch);
+        return new KeyRange(resumeAt, range.to());
     }
 
     private static boolean concerns(Chore chore, byte[] stored) {

@@ -268,8 +268,10 @@ public final class Transaction {
             reign.chunked.put(id, this);
         }
         List<KeyRange> written = writes.spans();
+        LogRecord chunk = writes.chunkRecord(id);
+        Span changes = writes.drain(true);
         try {
-            reign.groupCommit.submit(writes.chunkRecord(id), writes.drain(true));
+            reign.groupCommit.submit(chunk, changes);
             written.forEach(reign.ceilings::raise);
         } catch (PgException e) {
             // Whatever became of the chunk, the next reign rolls this transaction back.

@@ -1,6 +1,9 @@
 package io.tidewater.source.txn;
 
 import com.google.common.primitives.Ints;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Change;
 import io.tidewater.source.commitlog.ChangeCodec;
 import io.tidewater.source.commitlog.LogRecord;
@@ -87,6 +90,10 @@ final class WriteSet {
     /** Encodes the changes and forgets them. */
     Span drain(boolean provisional) {
         Span encoded = ChangeCodec.encode(changes, provisional);
+        if (encoded.length() > Block.MAX_BYTES) {
+            throw new PgException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "the rows that one change touches are together too large");
+        }
         digest.update(encoded.array(), encoded.offset(), encoded.length());
         clear();
         return encoded;
