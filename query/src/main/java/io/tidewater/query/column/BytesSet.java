@@ -3,6 +3,7 @@ package io.tidewater.query.column;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter.Bound;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ final class BytesSet implements ValueSet {
 
         private final int shift;
 
+        /** A bit for each value's {@link #sketch}: small enough to stay in the processor's cache, unlike the slots. */
+        private final long[] sieve;
+
         Listed(List<byte[]> values) {
             this.values = values;
             hashes = values.stream()
@@ -40,13 +44,36 @@ final class BytesSet implements ValueSet {
                     .toArray();
             slots = new long[8 * Integer.highestOneBit(Math.max(1, hashes.length))];
             shift = Integer.numberOfLeadingZeros(slots.length) + 1;
+            sieve = new long[slots.length / 8];
             for (int i = 0; i < hashes.length; i++) {
+                Bits.set(sieve, sketch(values.get(i), 0, values.get(i).length));
                 int slot = hashes[i] >>> shift;
                 while (slots[slot] != 0) {
                     slot = (slot + 1) & (slots.length - 1);
                 }
                 slots[slot] = ((long) hashes[i] << 32) | (i + 1L);
             }
+        }
+
+        /** Drops most rows that are not listed, with no branch on the data. */
+        void sift(byte[] data, int[] offsets, long[] words) {
+            for (int w = 0; w < words.length; w++) {
+                long passed = 0;
+                for (long rest = words[w]; rest != 0; rest &= rest - 1) {
+                    int row = (w << 6) + Long.numberOfTrailingZeros(rest);
+                    int bit = sketch(data, offsets[row], offsets[row + 1]);
+                    passed |= ((sieve[bit >>> 6] >>> bit) & 1) << row;
+                }
+                words[w] = passed;
+            }
+        }
+
+        /** A cheap hash of the value's two ends, as the number of a bit in the sieve. */
+        private int sketch(byte[] data, int from, int to) {
+            long ends = to - from < Long.BYTES
+                    ? Words.hash(data, from, to)
+                    : Words.bigLong(data, from) * 0xC2B2AE3D27D4EB4FL + Words.bigLong(data, to - Long.BYTES);
+            return LongSet.hash(ends) >>> (shift - 3);
         }
 
         boolean contains(byte[] data, int from, int to) {
@@ -130,6 +157,14 @@ final class BytesSet implements ValueSet {
 
     boolean contains(byte[] data, int from, int to) {
         return listed != null ? listed.contains(data, from, to) : isInsideAfter(edgesUpTo(data, from, to));
+    }
+
+    /** Removes from the selection the entries that are not in the set. */
+    void retain(byte[] data, int[] offsets, Selection selection) {
+        if (listed != null) {
+            listed.sift(data, offsets, selection.words);
+        }
+        selection.retainIf(entry -> contains(data, offsets[entry], offsets[entry + 1]));
     }
 
     /** The number of edges at or below the value. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Byte strings that repeat too little for a dictionary. */
 final class PlainBytesColumn implements DecodedColumn {
     /** A binary search costs about as much as testing this many rows. */
-    private static final int ROWS_PER_SEARCH = 32;
+    private static final int ROWS_PER_SEARCH = 64;
 
     private final BytesVector vector;
     private final boolean sorted;
@@ -42,7 +42,7 @@ final class PlainBytesColumn implements DecodedColumn {
             }
         }
         selection.remove(nulls());
-        selection.retainIf(row -> set.contains(vector.data(), vector.start(row), vector.end(row)));
+        set.retain(vector.data(), vector.offsets(), selection);
     }
 
     private int edgesUpTo(BytesSet set, int row) {

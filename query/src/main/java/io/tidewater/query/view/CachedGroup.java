@@ -1,5 +1,7 @@
 package io.tidewater.query.view;
 
+import com.google.common.collect.ObjectArrays;
+import com.google.common.primitives.Ints;
 import io.tidewater.query.cache.BoundedCache;
 import io.tidewater.query.cache.BoundedCache.Slot;
 import io.tidewater.query.cache.BoundedCache.Weighed;
@@ -15,7 +17,6 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The cached columns, indexes, keys and masks of one row group. Each is made on first use and evicted on its own. */
@@ -23,19 +24,17 @@ final class CachedGroup {
     /** Building an index costs about as much as this many scans of the column. */
     private static final int SCANS_BEFORE_INDEX = 4;
 
-    /** A numeric that has been widened from a long to bytes is cached apart from its narrow form. */
+    /** The slots of the columns in use, and beside them their keys, which are searched without touching the slots. */
+    private record Columns(int[] keys, ColumnSlots[] slots) {}
+
     private static final class ColumnSlots {
-        final int columnId;
-        final boolean isLong;
         final Slot<DecodedColumn> values;
         final Slot<EqualityIndex> index;
 
         /** Counted without a lock: a lost update only delays the index. */
         int equalityScans;
 
-        ColumnSlots(Column column, BoundedCache memory) {
-            columnId = column.id();
-            isLong = column.type().isLong();
+        ColumnSlots(BoundedCache memory) {
             values = memory.newSlot();
             index = memory.newSlot();
         }
@@ -48,7 +47,7 @@ final class CachedGroup {
     private final BoundedCache memory;
     private final Slot<CachedKeys> keys;
     private final Slot<MaskHistory> masks;
-    private volatile ColumnSlots[] columns = {};
+    private volatile Columns columns = new Columns(new int[0], new ColumnSlots[0]);
 
     CachedGroup(CachedFile file, RowGroup layout, BoundedCache memory) {
         this.file = file;
@@ -113,7 +112,7 @@ final class CachedGroup {
     }
 
     void release() {
-        for (ColumnSlots slots : columns) {
+        for (ColumnSlots slots : columns.slots) {
             slots.values.clear();
             slots.index.clear();
         }
@@ -138,21 +137,28 @@ final class CachedGroup {
     }
 
     private @Nullable ColumnSlots find(Column column) {
-        for (ColumnSlots slots : columns) {
-            if (slots.columnId == column.id() && slots.isLong == column.type().isLong()) {
-                return slots;
+        Columns known = columns;
+        int key = key(column);
+        for (int i = 0; i < known.keys.length; i++) {
+            if (known.keys[i] == key) {
+                return known.slots[i];
             }
         }
         return null;
     }
 
+    /** A numeric that has been widened from a long to bytes is cached apart from its narrow form. */
+    private static int key(Column column) {
+        return column.type().isLong() ? column.id() : ~column.id();
+    }
+
     private synchronized ColumnSlots add(Column column) {
         ColumnSlots slots = find(column);
         if (slots == null) {
-            slots = new ColumnSlots(column, memory);
-            ColumnSlots[] longer = Arrays.copyOf(columns, columns.length + 1);
-            longer[longer.length - 1] = slots;
-            columns = longer;
+            slots = new ColumnSlots(memory);
+            Columns known = columns;
+            columns = new Columns(
+                    Ints.concat(known.keys, new int[] {key(column)}), ObjectArrays.concat(known.slots, slots));
         }
         return slots;
     }

@@ -3,7 +3,6 @@ package io.tidewater.query.view;
 import io.tidewater.base.Environment;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,6 +13,9 @@ import java.util.TreeMap;
  */
 public final class Usage {
     private static final long PERIOD_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** A period also ends after this many scans, so that the reach of frequent ones follows their moving window. */
+    private static final int SCANS_PER_PERIOD = 48;
 
     /** One scan may be a stray; this many within two periods are a habit. */
     private static final int HABIT = 3;
@@ -28,29 +30,47 @@ public final class Usage {
         }
     }
 
+    /** The scans that had one need, in this period and the last. */
     private static final class Demand {
+        long periodStart;
         int scans;
+        int earlierScans;
         long reach = Long.MAX_VALUE;
+        long earlierReach = Long.MAX_VALUE;
+
+        Demand(long now) {
+            periodStart = now;
+        }
+
+        Demand at(long now) {
+            long elapsed = now - periodStart;
+            if (elapsed > PERIOD_NANOS || scans >= SCANS_PER_PERIOD) {
+                boolean forgotten = elapsed > 2 * PERIOD_NANOS;
+                earlierScans = forgotten ? 0 : scans;
+                earlierReach = forgotten ? Long.MAX_VALUE : reach;
+                scans = 0;
+                reach = Long.MAX_VALUE;
+                periodStart = now;
+            }
+            return this;
+        }
     }
 
     private static final Comparator<Need> ORDER =
             Comparator.comparing(Need::kind).thenComparingInt(Need::columnId);
 
     private final Environment environment;
-    private Map<Need, Demand> current = new TreeMap<>(ORDER);
-    private Map<Need, Demand> previous = new TreeMap<>(ORDER);
-    private long periodStart;
+    private final Map<Need, Demand> demands = new TreeMap<>(ORDER);
 
     public Usage(Environment environment) {
         this.environment = environment;
-        periodStart = environment.nanoTime();
     }
 
     /** @param recency that of the oldest part for which the scan has had these needs */
     public synchronized void note(Iterable<Need> needs, long recency, boolean firstOfScan) {
-        turnPeriod();
+        long now = environment.nanoTime();
         for (Need need : needs) {
-            Demand demand = current.computeIfAbsent(need, _ -> new Demand());
+            Demand demand = demands.computeIfAbsent(need, _ -> new Demand(now)).at(now);
             demand.scans += firstOfScan ? 1 : 0;
             demand.reach = Math.min(demand.reach, recency);
         }
@@ -58,27 +78,13 @@ public final class Usage {
 
     /** For each habitual need, the recency of the oldest part that had it. */
     synchronized Map<Need, Long> habits() {
-        turnPeriod();
+        long now = environment.nanoTime();
         Map<Need, Long> habits = new TreeMap<>(ORDER);
-        var none = new Demand();
-        for (Map<Need, Demand> period : List.of(previous, current)) {
-            for (Need need : period.keySet()) {
-                Demand earlier = previous.getOrDefault(need, none);
-                Demand later = current.getOrDefault(need, none);
-                if (earlier.scans + later.scans >= HABIT) {
-                    habits.put(need, Math.min(earlier.reach, later.reach));
-                }
+        demands.forEach((need, demand) -> {
+            if (demand.at(now).scans + demand.earlierScans >= HABIT) {
+                habits.put(need, Math.min(demand.reach, demand.earlierReach));
             }
-        }
+        });
         return habits;
-    }
-
-    private void turnPeriod() {
-        long elapsed = environment.nanoTime() - periodStart;
-        if (elapsed > PERIOD_NANOS) {
-            previous = elapsed > 2 * PERIOD_NANOS ? new TreeMap<>(ORDER) : current;
-            current = new TreeMap<>(ORDER);
-            periodStart += elapsed;
-        }
     }
 }

@@ -5,6 +5,8 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.schema.Column;
 import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored Parquet file with at least one row: a whole object, or a range of a pack.
@@ -29,12 +31,21 @@ public record DataFile(
 
     /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */
     public ColumnStats stats(Column column) {
-        for (ColumnStats stats : columns) {
-            if (stats.columnId() == column.id()) {
-                return stats.widenedTo(column.type());
+        ColumnStats stats = withColumnId(columns, column.id(), ColumnStats::columnId);
+        return stats == null ? ColumnStats.ofDefault(column, rows) : stats.widenedTo(column.type());
+    }
+
+    /** Searches backward from where the column would be if none had been dropped, since each step may miss the cache. */
+    static <T> @Nullable T withColumnId(List<T> items, int columnId, ToIntFunction<T> idOf) {
+        int size = items.size();
+        int likeliest = Math.clamp(columnId - 1L, 0, size - 1);
+        for (int step = 0; step < size; step++) {
+            T item = items.get(step <= likeliest ? likeliest - step : step);
+            if (idOf.applyAsInt(item) == columnId) {
+                return item;
             }
         }
-        return ColumnStats.ofDefault(column, rows);
+        return null;
     }
 
     /** The same bytes in another place. */

@@ -36,12 +36,7 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     }
 
     public @Nullable ColumnChunk chunk(int columnId) {
-        for (ColumnChunk chunk : chunks) {
-            if (chunk.stats().columnId() == columnId) {
-                return chunk;
-            }
-        }
-        return null;
+        return DataFile.withColumnId(chunks, columnId, chunk -> chunk.stats().columnId());
     }
 
     public ColumnStats stats(Column column) {
