@@ -37,6 +37,13 @@ public final class Settings {
             "PostgreSQL: `on` makes it refuse writes to mirrored tables past `source.max_backlog`.",
             "off",
             "on");
+    public static final Setting<OptionalLong> SOURCE_CATCH_UP_BACKLOG = automaticBytes(
+            "source.catch_up_backlog",
+            "PostgreSQL: unread log past which it is decoded in parallel, in stretches of this size. `auto` is 128MB.");
+    public static final Setting<Long> SOURCE_CATCH_UP_WORKERS = count(
+            "source.catch_up_workers",
+            "3",
+            "PostgreSQL: connections that decode such a backlog, each with a temporary slot.");
     public static final Setting<Long> SOURCE_COPY_WORKERS =
             count("source.copy_workers", "4", "PostgreSQL: connections that copy a table at once.");
     public static final Setting<Long> SOURCE_COPY_RATE =

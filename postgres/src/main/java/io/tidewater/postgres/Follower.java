@@ -8,14 +8,14 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.stream.ChangeDecoder;
 import io.tidewater.postgres.stream.Message;
-import io.tidewater.postgres.stream.SlotStream;
+import io.tidewater.postgres.stream.MessageQueue;
+import io.tidewater.postgres.stream.SlotReader;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.Outlet;
 import io.tidewater.postgres.tables.ValueDecoder;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -49,7 +49,7 @@ final class Follower implements AutoCloseable {
     private final Housekeeper housekeeper;
     private final Copier copier;
     private final ChangeDecoder changes;
-    private final SlotStream stream;
+    private final SlotReader slot;
 
     private final Message message = new Message();
     private volatile Stage stage;
@@ -80,7 +80,7 @@ final class Follower implements AutoCloseable {
                 ? Stage.REPLAYING
                 : start.recovery().isPresent() ? Stage.REBUILDING : Stage.FOLLOWING;
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
-        this.stream = SlotStream.open(database, start.from(), binary);
+        this.slot = new SlotReader(context.config(), start.from(), binary);
     }
 
     /** Called once. If it fails, this follower must still be closed. */
@@ -89,6 +89,7 @@ final class Follower implements AutoCloseable {
             catalog.dropAll();
         }
         start.continued().flatMap(Bookmark::copy).ifPresent(copier::resume);
+        slot.start();
         housekeeper.start(catalog.stored().tables().stream()
                 .map(table -> table.source().oid())
                 .toList());
@@ -103,14 +104,15 @@ final class Follower implements AutoCloseable {
         Duration wait = copied == Copier.Outcome.WORKED
                 ? Duration.ZERO
                 : copier.progress().isPresent() ? COPY_PATIENCE : patience;
-        long bytes = 0;
-        for (List<byte[]> run = stream.poll(wait);
-                !run.isEmpty();
-                run = bytes < BYTES_PER_READ ? stream.poll(Duration.ZERO) : List.of()) {
-            for (byte[] received : run) {
-                take(message.of(received, SlotStream.PAYLOAD_OFFSET));
-                bytes += received.length;
+        for (int bytes = 0; bytes < BYTES_PER_READ; ) {
+            MessageQueue.Run run = slot.queue().poll(bytes == 0 ? wait : Duration.ZERO);
+            if (run == null) {
+                return;
             }
+            for (byte[] received : run.messages()) {
+                take(message.of(received, run.offset()));
+            }
+            bytes += run.weight();
         }
     }
 
@@ -208,7 +210,7 @@ final class Follower implements AutoCloseable {
     /** Any thread may call it. */
     void published(Bookmark bookmark) {
         if (bookmark.history() == start.history() && stage == Stage.FOLLOWING) {
-            stream.confirm(bookmark.restartPoint());
+            slot.confirm(bookmark.restartPoint());
         }
     }
 
@@ -221,7 +223,8 @@ final class Follower implements AutoCloseable {
                 housekeeper.health(),
                 start.positionShift(),
                 commits.sum(),
-                copier.copiedRows());
+                copier.copiedRows(),
+                slot.catchUps());
     }
 
     record Progress(
@@ -231,11 +234,12 @@ final class Follower implements AutoCloseable {
             Optional<Housekeeper.Health> health,
             long positionShift,
             long commits,
-            long copiedRows) {}
+            long copiedRows,
+            long catchUps) {}
 
     @Override
     public void close() {
-        try (stream;
+        try (slot;
                 housekeeper) {
             copier.close();
         }

@@ -4,6 +4,7 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.Slot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,18 +29,18 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     /** What the database last said. */
     record Health(long endOfLog, Slot slot, boolean triggersEnabled) {}
 
-    private final Database database;
+    private final Links links;
     private final Semaphore tickWanted = new Semaphore(0);
     private final Semaphore announcementWanted = new Semaphore(0);
     private final Set<Long> unannounced = ConcurrentHashMap.newKeySet();
     private final List<Thread> threads = new ArrayList<>();
-    private final Set<Link> links = ConcurrentHashMap.newKeySet();
+
     private volatile Optional<Health> health = Optional.empty();
     private volatile Optional<String> lockWait = Optional.empty();
     private volatile @Nullable RuntimeException failure;
 
     Housekeeper(Database database) {
-        this.database = database;
+        this.links = new Links(database);
     }
 
     /** Starts ticking, and announces every table of the database as well as those that the mirror knows. */
@@ -80,7 +81,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     private void keepTicking() throws InterruptedException {
-        try (Link link = connect()) {
+        try (Link link = links.connect()) {
+            boolean canMarkRestarts = link.test(
+                    "SELECT coalesce(has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE'), false)");
             while (true) {
                 link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
                 boolean triggersEnabled = link.test(
@@ -89,6 +92,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 health = Slot.find(link).map(slot -> new Health(endOfLog, slot, triggersEnabled));
                 if (tickWanted.tryAcquire(TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
                     tickWanted.drainPermits();
+                } else if (canMarkRestarts) {
+                    // Decoding can only restart at such a record, and PostgreSQL writes one just every 15 seconds.
+                    link.run("SELECT pg_log_standby_snapshot()");
                 }
             }
         }
@@ -99,26 +105,15 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         for (boolean all = true; ; all = false) {
             Set<Long> tables = new TreeSet<>(unannounced);
             unannounced.removeAll(tables);
-            Link link = connect();
-            try (link) {
+            try (Link link = links.connect()) {
                 tables.addAll(all ? Installation.tables(link) : List.of());
                 Installation.announce(link, tables, all, table -> lockWait = Optional.of(table));
             }
-            links.remove(link);
+
             lockWait = Optional.empty();
             announcementWanted.acquire();
             announcementWanted.drainPermits();
         }
-    }
-
-    private Link connect() throws InterruptedException {
-        Link link = database.connect();
-        links.add(link);
-        if (Thread.interrupted()) {
-            link.close();
-            throw new InterruptedException();
-        }
-        return link;
     }
 
     private void background(String name, Task task) {
@@ -136,6 +131,6 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
-        links.forEach(Link::close);
+        links.close();
     }
 }

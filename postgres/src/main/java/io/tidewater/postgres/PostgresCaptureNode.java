@@ -76,6 +76,7 @@ public final class PostgresCaptureNode implements Node {
                             "Waiting for a lock on %s, which another transaction holds.".formatted(table)));
             progress.copy().ifPresent(problems::add);
             gauges.put(Gauges.COMMITS, progress.commits());
+            gauges.put("catch_ups_total", progress.catchUps());
             gauges.put("copied_rows_total", progress.copiedRows());
             progress.health().ifPresent(health -> {
                 long backlog = Math.max(0, health.endOfLog() - health.slot().confirmed());

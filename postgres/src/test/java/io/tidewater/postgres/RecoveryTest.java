@@ -78,6 +78,33 @@ class RecoveryTest extends OnEachVersion {
     }
 
     @Test
+    void aBacklogReadInParallelStretchesIsTheSameStream() throws Exception {
+        rig.sql(WIDE_TABLE, "CREATE TABLE history (id int, n int)");
+        rig.set("source.catch_up_backlog", "64kB");
+        rig.start();
+        int history = MirrorRig.table(rig.settled(), "history").id();
+        rig.stopCapture();
+        try (Connection slow = rig.connect()) {
+            slow.createStatement().execute("BEGIN; INSERT INTO history VALUES (0, 0)");
+            for (int i = 0; i < 3000; i++) {
+                rig.sql(
+                        "INSERT INTO history VALUES (%d, 1)".formatted(i),
+                        i == 1500 ? "ALTER TABLE wide ADD m int DEFAULT 1" : "UPDATE wide SET n = 1 WHERE id = " + i);
+                if (i % 700 == 0) {
+                    rig.sql("CHECKPOINT");
+                } // Writes a point at which decoding can restart.
+                if (i == 1000) {
+                    slow.createStatement().execute("INSERT INTO history VALUES (0, 2); COMMIT");
+                }
+            }
+        }
+        rig.startCapture();
+        rig.settled();
+        assertThat(rig.report().gauge("catch_ups_total").orElseThrow()).isPositive();
+        assertThat(MirrorRig.table(rig.assertMirrored(), "history").id()).isEqualTo(history);
+    }
+
+    @Test
     void aLostSlotKeepsTheOldPositionUntilTheNewCopyIsWhole() throws Exception {
         rig.sql(WIDE_TABLE, "CREATE TABLE small AS SELECT 1 AS id");
         rig.start();

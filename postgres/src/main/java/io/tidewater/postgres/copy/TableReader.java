@@ -1,13 +1,11 @@
 package io.tidewater.postgres.copy;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Throwables;
 import io.tidewater.pgwire.codec.Buffer;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.database.Tasks;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.ValueDecoder;
 import io.tidewater.table.codec.ByteOutput;
@@ -18,7 +16,6 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,14 +28,13 @@ final class TableReader implements AutoCloseable {
     private static final int BUNDLE_BYTES = 256 << 10;
     private static final int COPY_HEADER_BYTES = 19;
 
-    private final Database database;
+    private final Links links;
     private final int workers;
     private final ExecutorService threads;
-    private final Map<Integer, Link> links = new ConcurrentHashMap<>();
-    private volatile boolean closed;
+    private final Map<Integer, Link> linkByWorker = new ConcurrentHashMap<>();
 
     TableReader(Database database, int workers) {
-        this.database = database;
+        this.links = new Links(database);
         this.workers = workers;
         this.threads = Executors.newFixedThreadPool(
                 workers, Thread.ofPlatform().daemon().name("postgres-copy-", 0).factory());
@@ -55,10 +51,7 @@ final class TableReader implements AutoCloseable {
         for (int i = 0; i < started; i++) {
             int worker = i;
             var _ = finished.submit(() -> {
-                Link link = links.computeIfAbsent(worker, _ -> database.connect());
-                if (closed) {
-                    link.close();
-                }
+                Link link = linkByWorker.computeIfAbsent(worker, _ -> links.connect());
                 // DDL that waits for the snapshot's owner would make this connection wait for ever behind it.
                 link.run(
                         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT %s; SET LOCAL lock_timeout = '10s'; SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"
@@ -72,12 +65,8 @@ final class TableReader implements AutoCloseable {
         }
         try {
             for (int i = 0; i < started; i++) {
-                finished.take().get();
+                Tasks.await(finished.take());
             }
-        } catch (ExecutionException e) {
-            Throwable cause = requireNonNull(e.getCause());
-            Throwables.throwIfUnchecked(cause);
-            throw new DatabaseException((SQLException) cause);
         } catch (InterruptedException _) {
             throw new CancellationException();
         }
@@ -147,8 +136,8 @@ final class TableReader implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
+
         threads.shutdownNow();
-        links.values().forEach(Link::close);
+        links.close();
     }
 }

@@ -19,6 +19,7 @@ public final class Link implements AutoCloseable {
 
     private final Connection connection;
     private final String mirrorName;
+    private volatile boolean closed;
 
     Link(Connection connection, String mirrorName) {
         this.connection = connection;
@@ -76,6 +77,10 @@ public final class Link implements AutoCloseable {
         return connection.unwrap(PGConnection.class).getCopyAPI();
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     /** Ends a wait of the server on this connection's behalf, which closing it would not. Any thread may call it. */
     public void cancelAndClose() {
         try {
@@ -89,6 +94,7 @@ public final class Link implements AutoCloseable {
     /** Any thread may call it, and a call that is blocked on this connection then fails. */
     @Override
     public void close() {
+        closed = true;
         try {
             connection.abort(Runnable::run);
         } catch (SQLException e) {

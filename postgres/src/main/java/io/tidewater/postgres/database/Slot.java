@@ -10,10 +10,11 @@ import java.util.OptionalLong;
  * The state of the mirror's replication slot.
  *
  * @param confirmed the place in the log before which PostgreSQL will send no commit
+ * @param restartPoint where decoding must begin, and so the oldest log that PostgreSQL keeps for the slot
  * @param lost whether PostgreSQL has dropped log that the slot needs
  * @param bytesUntilLost how much more log may be written before it does, if it has a limit
  */
-public record Slot(long confirmed, boolean active, boolean lost, OptionalLong bytesUntilLost) {
+public record Slot(long confirmed, long restartPoint, boolean active, boolean lost, OptionalLong bytesUntilLost) {
     private static final int RELEASE_ATTEMPTS = 100;
     private static final Duration RELEASE_POLL = Duration.ofMillis(50);
 
@@ -21,11 +22,13 @@ public record Slot(long confirmed, boolean active, boolean lost, OptionalLong by
         return link
                 .query(
                         """
-                        SELECT confirmed_flush_lsn - '0/0', active, wal_status = 'lost' OR confirmed_flush_lsn IS NULL, safe_wal_size
+                        SELECT confirmed_flush_lsn - '0/0', active, wal_status = 'lost' OR confirmed_flush_lsn IS NULL, safe_wal_size,
+                          restart_lsn - '0/0'
                         FROM pg_replication_slots WHERE slot_name = '@mirror@'
                         """,
                         row -> new Slot(
                                 row.getLong(1),
+                                row.getLong(5),
                                 row.getBoolean(2),
                                 row.getBoolean(3),
                                 row.getObject(4) == null ? OptionalLong.empty() : OptionalLong.of(row.getLong(4))))
@@ -49,6 +52,14 @@ public record Slot(long confirmed, boolean active, boolean lost, OptionalLong by
     public static long createAnew(Link link) {
         drop(link);
         return link.number("SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('@mirror@', 'pgoutput')");
+    }
+
+    /** Confirms a place while no stream reads the slot. */
+    public static void advance(Link link, long place) {
+        link.update("""
+                SELECT pg_replication_slot_advance(slot_name, '0/0'::pg_lsn + ?) FROM pg_replication_slots
+                WHERE slot_name = '@mirror@' AND confirmed_flush_lsn - '0/0' < ?
+                """, place, place);
     }
 
     /** Returns whether there was a slot. */

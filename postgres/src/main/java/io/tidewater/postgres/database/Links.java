@@ -1,0 +1,41 @@
+package io.tidewater.postgres.database;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+
+/** The connections of some background threads. Closing them all is how those threads are stopped. Thread-safe. */
+public final class Links implements AutoCloseable {
+    private final Database database;
+    private final List<Link> open = new ArrayList<>();
+    private boolean closed;
+
+    public Links(Database database) {
+        this.database = database;
+    }
+
+    public Link connect() {
+        return track(database.connect());
+    }
+
+    public Link connectForReplication(Map<String, String> driverOptions) {
+        return track(database.connectForReplication(driverOptions));
+    }
+
+    private synchronized Link track(Link link) {
+        if (closed) {
+            link.close();
+            throw new CancellationException();
+        }
+        open.removeIf(Link::isClosed);
+        open.add(link);
+        return link;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        open.forEach(Link::close);
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidewater.postgres.stream;
+
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.Link;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.postgresql.copy.CopyDual;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** Reads the slot over the replication protocol, which brings each commit at once but sends each row by itself. */
+final class LiveStream {
+    /** The plugin's message follows a type, two places in the log and a time. */
+    private static final int PAYLOAD_OFFSET = 25;
+
+    private static final Duration FEEDBACK_INTERVAL = Duration.ofMillis(500);
+
+    private final CopyDual copy;
+    private final LongSupplier confirmed;
+    private long feedbackNanos = System.nanoTime();
+
+    LiveStream(Link replication, long from, boolean binary, LongSupplier confirmed) throws SQLException {
+        this.confirmed = confirmed;
+        this.copy = replication
+                .copies()
+                .copyDual(replication.named(
+                        "START_REPLICATION SLOT @mirror@ LOGICAL %s (proto_version '1', publication_names '@mirror@', messages 'true', binary '%s')"
+                                .formatted(LogSequenceNumber.valueOf(from).asString(), binary)));
+    }
+
+    /** Returns between two transactions, once {@code hasFallenBehind}. It is asked about twice a second. */
+    void readInto(MessageQueue queue, BooleanSupplier hasFallenBehind) throws SQLException, InterruptedException {
+        MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
+        long askedNanos = System.nanoTime();
+        for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
+            boolean keepalive = message[0] == 'k';
+            if (!keepalive) {
+                queue.add(message, PAYLOAD_OFFSET, stalled);
+            }
+            if (isDue(feedbackNanos) || (keepalive && message[message.length - 1] != 0)) {
+                sendFeedback();
+            }
+            if (!keepalive && !queue.inTransaction() && isDue(askedNanos)) {
+                askedNanos = System.nanoTime();
+                if (hasFallenBehind.getAsBoolean()) {
+                    return;
+                }
+            }
+        }
+        throw new UserError("PostgreSQL ended the replication stream.");
+    }
+
+    private static boolean isDue(long lastNanos) {
+        return System.nanoTime() - lastNanos >= FEEDBACK_INTERVAL.toNanos();
+    }
+
+    private void sendFeedback() throws SQLException {
+        feedbackNanos = System.nanoTime();
+        long place = confirmed.getAsLong();
+        // Written, flushed and applied, then no clock and no request for a reply.
+        ByteBuffer status = ByteBuffer.allocate(34)
+                .put((byte) 'r')
+                .putLong(place)
+                .putLong(place)
+                .putLong(place);
+        copy.writeToCopy(status.array(), 0, status.capacity());
+        copy.flushCopy();
+    }
+}

@@ -1,0 +1,126 @@
+package io.tidewater.postgres.stream;
+
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.database.Slot;
+import java.sql.SQLException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives the slot's messages on a thread of its own: from a {@link LiveStream}, or while far behind from a {@link
+ * CatchUp}. Transactions come whole and in commit order; PostgreSQL keeps open ones, and their savepoints, to itself.
+ */
+public final class SlotReader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SlotReader.class);
+
+    /** Ticks and keepalives never leave a live stream silent for this many seconds. */
+    private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300");
+
+    private final Links links;
+    private final boolean binary;
+    private final long catchUpBytes;
+    private final MessageQueue queue;
+    private final AtomicLong confirmed = new AtomicLong();
+    private final LongAdder catchUps = new LongAdder();
+    private final Thread receiver =
+            Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
+    private long maxLanes;
+
+    /** Brings the commits that start at or after {@code from}. */
+    public SlotReader(ClusterConfig config, long from, boolean binary) {
+        this.links = new Links(Database.of(config));
+        this.binary = binary;
+        this.catchUpBytes = config.get(Settings.SOURCE_CATCH_UP_BACKLOG).orElse(128 << 20);
+        this.maxLanes = config.get(Settings.SOURCE_CATCH_UP_WORKERS);
+        this.queue = new MessageQueue(from);
+    }
+
+    public void start() {
+        receiver.start();
+    }
+
+    public MessageQueue queue() {
+        return queue;
+    }
+
+    /** No commit that starts before this place will be asked for again. Any thread may call it. */
+    public void confirm(long place) {
+        confirmed.accumulateAndGet(place, Math::max);
+    }
+
+    /** How often it has had to catch up. Any thread may ask. */
+    public long catchUps() {
+        return catchUps.sum();
+    }
+
+    private void receive() {
+        try (Link control = links.connect()) {
+            while (true) {
+                if (isFarBehind(control)) {
+                    catchUp(control);
+                }
+                Slot.findUnused(control);
+                try (Link replication = links.connectForReplication(STREAM_OPTIONS)) {
+                    new LiveStream(replication, queue.lastCommit(), binary, confirmed::get)
+                            .readInto(queue, () -> isFarBehind(control));
+                }
+            }
+        } catch (SQLException e) {
+            queue.fail(new DatabaseException(e));
+        } catch (InterruptedException | CancellationException _) {
+            // Closed.
+        } catch (RuntimeException e) {
+            queue.fail(e);
+        } catch (Error e) {
+            queue.fail(new IllegalStateException("Cannot receive the replication stream", e));
+        }
+    }
+
+    /** Changing over means reading again from the restart point, so it must promise to save more than that. */
+    private boolean isFarBehind(Link control) {
+        long backlog = Slot.endOfLog(control) - queue.lastCommit();
+        return backlog > catchUpBytes
+                && lanes(control) > 0
+                && Slot.find(control)
+                        .filter(slot -> 4 * backlog > queue.lastCommit() - slot.restartPoint())
+                        .isPresent();
+    }
+
+    /** One slot stays free for {@code verify}. */
+    private int lanes(Link control) {
+        return (int)
+                Math.min(
+                        maxLanes,
+                        control.number(
+                                "SELECT current_setting('max_replication_slots')::int - count(*) - 1 FROM pg_replication_slots"));
+    }
+
+    private void catchUp(Link control) throws SQLException, InterruptedException {
+        catchUps.increment();
+        Slot.findUnused(control);
+        try (var backlog = new CatchUp(control, binary, catchUpBytes)) {
+            backlog.readInto(queue, Math.max(1, lanes(control)), links::connect, confirmed::get);
+        } catch (DatabaseException e) {
+            if (queue.inTransaction()) {
+                throw e;
+            }
+            maxLanes = 0;
+            LOG.warn("Reading the backlog in bulk failed, so it is streamed instead. {}", e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        receiver.interrupt();
+        links.close();
+    }
+}
