@@ -3,6 +3,7 @@ package io.tidewater.bench;
 import com.google.common.base.Ascii;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
 import io.tidewater.bench.check.AnswerChecker;
 import io.tidewater.bench.check.UnknownCommits;
 import io.tidewater.bench.dashboard.Analysts;
@@ -167,7 +168,12 @@ public final class Run {
         if (timelineFile.isPresent()) {
             Files.write(timelineFile.get(), figures.csv(start, end));
         }
-        int checked = checkAnswers();
+        int checked = 0;
+        try {
+            checked = checkAnswers();
+        } catch (SQLException | UserError e) {
+            violation("The final checks failed: " + e.getMessage());
+        }
         List<String> missed = Stream.concat(violations.stream(), scenario.missedGates(phases).stream())
                 .toList();
         return new Report(

@@ -21,7 +21,7 @@ class ScenarioIT {
                 "giant --rows 400k --set source.heap=256MB --set apply.heap=256MB",
                 "backlog --rows 20k --variant uuid_keys,amendments",
                 "drain --rows 10k --variant spread",
-                "bound --rows 20k --rate 300",
+                "bound --rows 120k --rate 500",
                 "adhoc"
             })
     void givesOnlyRightAnswers(String scenario, @TempDir Path dir) throws IOException {

@@ -9,6 +9,7 @@ import io.tidewater.bench.Threads;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -16,6 +17,7 @@ import org.postgresql.copy.CopyIn;
 /** Creates Kestrel's tables and loads their history with {@code COPY}, each shipment whole in one transaction. */
 public final class Loader {
     private static final int SHIPMENTS_PER_TRANSACTION = 1000;
+    private static final int MAX_ATTEMPTS = 100;
 
     private Loader() {}
 
@@ -36,11 +38,12 @@ public final class Loader {
                         "Loading: %,.0f of %,d rows%n", next.get() * Workload.ROWS_PER_SHIPMENT, workload.startRows());
             }
             loaders.join();
-            var customers = new CopyText();
+            var customers = new CopyText("customers");
             for (int customer = 0; customer < Facts.CUSTOMERS; customer++) {
                 KestrelSchema.customer(customers, facts, customer);
             }
-            customers.sendTo(source, "customers");
+            source.setAutoCommit(false);
+            commit(source, List.of(customers));
             System.out.printf("Loaded %,d shipments in %.1f s.%n", facts.startShipments(), Micros.secondsSince(start));
             return cluster.hasBuiltInSource()
                     ? Sql.number(source, Writer.positionQuery(true))
@@ -61,9 +64,9 @@ public final class Loader {
     private static void loadShipments(Cluster cluster, Facts facts, AtomicInteger next) throws SQLException {
         try (Connection source = cluster.source()) {
             source.setAutoCommit(false);
-            var shipments = new CopyText();
-            var lineItems = new CopyText();
-            var invoices = new CopyText();
+            var shipments = new CopyText("shipments");
+            var lineItems = new CopyText("line_items");
+            var invoices = new CopyText("invoices");
             for (int first = next.getAndAdd(SHIPMENTS_PER_TRANSACTION);
                     first < facts.startShipments();
                     first = next.getAndAdd(SHIPMENTS_PER_TRANSACTION)) {
@@ -79,10 +82,28 @@ public final class Loader {
                             facts.historicStatus(shipment),
                             facts.historicTime(shipment));
                 }
-                shipments.sendTo(source, "shipments");
-                lineItems.sendTo(source, "line_items");
-                invoices.sendTo(source, "invoices");
+                commit(source, List.of(shipments, lineItems, invoices));
+            }
+        }
+    }
+
+    /** Waits and tries again while the source is at its retention bound. */
+    private static void commit(Connection source, List<CopyText> tables) throws SQLException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                for (CopyText table : tables) {
+                    table.sendTo(source);
+                }
                 source.commit();
+                tables.forEach(table -> table.text.setLength(0));
+                return;
+            } catch (SQLException e) {
+                if (!"53000".equals(e.getSQLState()) || attempt == MAX_ATTEMPTS) {
+                    throw e;
+                }
+                source.rollback();
+                Environment.SYSTEM.sleep(
+                        Duration.ofMillis(Environment.SYSTEM.random().nextInt(1000)));
             }
         }
     }
@@ -92,6 +113,11 @@ public final class Loader {
         private final StringBuilder text = new StringBuilder();
         private long lastTime;
         private String lastTimeText = "";
+        private final String table;
+
+        CopyText(String table) {
+            this.table = table;
+        }
 
         @Override
         public CopyText key(Object key) {
@@ -134,9 +160,8 @@ public final class Loader {
             text.setCharAt(text.length() - 1, '\n');
         }
 
-        void sendTo(Connection source, String table) throws SQLException {
+        void sendTo(Connection source) throws SQLException {
             byte[] bytes = text.toString().getBytes(UTF_8);
-            text.setLength(0);
             CopyIn copy = source.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
             for (int at = 0; at < bytes.length; at += 1 << 16) {
                 copy.writeToCopy(bytes, at, Math.min(1 << 16, bytes.length - at));

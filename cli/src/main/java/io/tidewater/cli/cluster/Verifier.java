@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -28,7 +29,11 @@ import java.util.stream.Collectors;
 
 /** Compares every table of the source with the mirror in the store, at one position, while traffic runs. */
 public final class Verifier {
-    private static final long CACHE_BYTES = 256 << 20;
+    private static final long CACHE_BYTES =
+            Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+    /** A small table's time is all spent waiting for the store. */
+    private static final int TABLES_AT_ONCE = 32;
+
     private static final Duration CAPTURE_PATIENCE = Duration.ofMinutes(2);
 
     /** A digest is absent where that side has no such table. */
@@ -93,8 +98,12 @@ public final class Verifier {
     }
 
     private static Map<String, RowDigest> mirrorDigests(ExactReader reader, Snapshot snapshot) {
-        return snapshot.tables().stream()
-                .collect(Collectors.toMap(Verifier::name, table -> reader.digest(snapshot, table)));
+        return Lists.partition(snapshot.tables(), TABLES_AT_ONCE).stream()
+                .flatMap(wave ->
+                        Environment.SYSTEM
+                                .inParallel(wave, table -> Map.entry(name(table), reader.digest(snapshot, table)))
+                                .stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private static String name(TableSchema table) {
