@@ -121,6 +121,13 @@ public final class Settings {
             duration("store.scrub_interval", "1d", "How often each store node reads and checks all its copies.");
     public static final Setting<Long> STORE_DISK_RESERVE =
             add("store.disk_reserve", "256MB", "Disk that each store node leaves free for its log.", Units::bytes);
+    public static final Setting<Long> STORE_SNAPSHOT_EVERY = add(
+            "store.snapshot_every", "16MB", "Log after which a store node takes a snapshot of the namespace.", text -> {
+                if (Units.bytes(text) < 64 << 10) {
+                    throw new IllegalArgumentException("it must be at least 64KB");
+                }
+                return Units.bytes(text);
+            });
     public static final Setting<Double> STORE_INJECT_ERRORS =
             share("store.inject_errors", "Share of requests that the built-in store answers with 500 or 409.");
     public static final Setting<Double> STORE_INJECT_SLOWDOWNS =

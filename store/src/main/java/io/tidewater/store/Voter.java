@@ -19,7 +19,6 @@ import java.util.Map;
 /** The part of a store node that replicates the namespace. */
 final class Voter implements AutoCloseable {
     private static final int MAX_ENTRY_BYTES = 1 << 20;
-    private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
 
     private final NamespaceMachine machine = new NamespaceMachine();
     private final Replica replica;
@@ -29,7 +28,10 @@ final class Voter implements AutoCloseable {
         repairAfter = context.get(Settings.STORE_REPAIR_AFTER);
         replica = Replica.start(
                 GroupConfig.of(
-                        context, NamespaceClient.voters(context.config()), MAX_ENTRY_BYTES, SNAPSHOT_EVERY_BYTES),
+                        context,
+                        NamespaceClient.voters(context.config()),
+                        MAX_ENTRY_BYTES,
+                        context.config().get(Settings.STORE_SNAPSHOT_EVERY)),
                 machine);
     }
 

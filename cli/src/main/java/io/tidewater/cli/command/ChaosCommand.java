@@ -51,7 +51,7 @@ import picocli.CommandLine.Option;
         })
 public final class ChaosCommand implements Callable<Integer> {
     private static final String INJECTED_SHARE = "0.003";
-    /** Apply, compaction and cleanup run all the time, the bound is in reach, and the store misbehaves. */
+    /** Apply, compaction, cleanup and snapshots run all the time, the bound is in reach, and the store misbehaves. */
     private static final Map<String, String> SETTINGS = Map.of(
             Settings.APPLY_INTERVAL.name(),
             "2s",
@@ -61,6 +61,8 @@ public final class ChaosCommand implements Callable<Integer> {
             "32MB",
             Settings.STORE_REPAIR_AFTER.name(),
             "10s",
+            Settings.STORE_SNAPSHOT_EVERY.name(),
+            "64KB",
             Settings.STORE_INJECT_ERRORS.name(),
             INJECTED_SHARE,
             Settings.STORE_INJECT_SLOWDOWNS.name(),
