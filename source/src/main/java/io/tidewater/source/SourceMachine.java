@@ -1,6 +1,5 @@
 package io.tidewater.source;
 
-import com.google.common.primitives.Longs;
 import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Leadership;
 import io.tidewater.consensus.StateMachine;
@@ -11,6 +10,7 @@ import io.tidewater.source.replica.ReplicaFiles;
 import io.tidewater.source.storage.StorageException;
 import io.tidewater.table.codec.CorruptDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,12 @@ final class SourceMachine implements StateMachine, AutoCloseable {
         if (entry instanceof Entry.Batch batch && batch.matched()) {
             history.vouchedForAt(fragment.index());
         }
-        return Longs.toByteArray(current.apply(fragment.index(), entry));
+        long start = System.nanoTime();
+        long positionBefore = current.apply(fragment.index(), entry);
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(positionBefore)
+                .putLong(System.nanoTime() - start)
+                .array();
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.tidewater.source;
 
-import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class Term implements CommitLog {
     private static final Logger LOG = LoggerFactory.getLogger(Term.class);
     private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration SLOW_ENTRY = Duration.ofMillis(40);
     private static final int TICKS_PER_HEARTBEAT = 10;
 
     /** What outlives the terms of one process. */
@@ -38,6 +39,7 @@ final class Term implements CommitLog {
     private final Shared shared;
     private final Leadership leadership;
     private final Replica replica;
+    private final RateLimiter slowReports = RateLimiter.create(10);
     private final CountDownLatch ended = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("source-leader").unstarted(this::run);
@@ -112,12 +114,27 @@ final class Term implements CommitLog {
 
     @Override
     public CompletableFuture<Long> append(Entry entry) {
+        long start = System.nanoTime();
         List<ByteBuffer> fragments = Fragments.split(entry);
         // What commits is a prefix of what was appended, so the last fragment speaks for all.
         for (ByteBuffer fragment : fragments.subList(0, fragments.size() - 1)) {
             var _ = leadership.append(fragment);
         }
-        return leadership.append(fragments.getLast()).thenApply(applied -> Longs.fromByteArray(applied.result()));
+        return leadership.append(fragments.getLast()).thenApply(applied -> {
+            ByteBuffer result = ByteBuffer.wrap(applied.result());
+            long positionBefore = result.getLong();
+            reportIfSlow(System.nanoTime() - start, result.getLong());
+            return positionBefore;
+        });
+    }
+
+    private void reportIfSlow(long nanos, long applyNanos) {
+        if (nanos >= SLOW_ENTRY.toNanos() && slowReports.tryAcquire()) {
+            LOG.info(
+                    "A log entry took {} ms to sync and replicate, and {} ms to apply",
+                    (nanos - applyNanos) / 1_000_000,
+                    applyNanos / 1_000_000);
+        }
     }
 
     @Override
