@@ -86,8 +86,12 @@ public final class Settings {
             Units::bytes);
     public static final Setting<Duration> QUERY_QUICK_TIME =
             duration("query.quick_time", "500ms", "Processor time after which a query counts as heavy.");
-    public static final Setting<Long> QUERY_HEAVY_QUERIES =
-            count("query.heavy_queries", "6", "Heavy queries that run at once on each query node. Others wait.");
+    public static final Setting<Long> QUERY_HEAVY_QUERIES = count(
+            "query.heavy_queries",
+            "3",
+            "Heavy queries that run at once on each query node, and as many long ones. Others wait.");
+    public static final Setting<Duration> QUERY_HEAVY_TIME =
+            duration("query.heavy_time", "5s", "Time after which a heavy query counts as long.");
     public static final Setting<OptionalLong> QUERY_HEAVY_THREADS = add(
             "query.heavy_threads",
             "auto",

@@ -19,8 +19,4 @@ public final class DuckException extends RuntimeException {
     public boolean isOutOfMemory() {
         return message.startsWith("Out of Memory Error");
     }
-
-    public boolean isInterrupt() {
-        return message.regionMatches(true, 0, "Interrupt", 0, "Interrupt".length());
-    }
 }

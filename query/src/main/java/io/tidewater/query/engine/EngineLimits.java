@@ -10,16 +10,19 @@ import java.time.Duration;
  *
  * @param memoryBytes DuckDB's working memory, for both lanes together
  * @param quickTime the processor time after which a query moves to the heavy lane
+ * @param unsentBytes heap for results that their clients have yet to read
  * @param resultCacheBytes zero for no cache
  */
 public record EngineLimits(
         int quickQueries,
         Duration quickTime,
         int heavyQueries,
+        Duration heavyTime,
         int heavyThreads,
         long memoryBytes,
         Path spillDirectory,
         long spillBytes,
+        long unsentBytes,
         long resultCacheBytes) {
 
     public static EngineLimits of(NodeContext context) {
@@ -30,10 +33,12 @@ public record EngineLimits(
                 Math.max(8, 2 * cores),
                 context.get(Settings.QUERY_QUICK_TIME),
                 Math.toIntExact(context.get(Settings.QUERY_HEAVY_QUERIES)),
+                context.get(Settings.QUERY_HEAVY_TIME),
                 Math.clamp(context.get(Settings.QUERY_HEAVY_THREADS).orElse(cores / 4), 1, 1024),
                 context.get(Settings.QUERY_MEMORY).orElse(Math.max(heap / 2, 512L << 20)),
                 context.self().dataDir().resolve("spill"),
                 context.get(Settings.QUERY_SPILL),
+                heap / 4,
                 context.get(Settings.QUERY_RESULT_CACHE));
     }
 }

@@ -37,6 +37,12 @@ final class Gate {
         }
     }
 
+    synchronized boolean enterIfFree() {
+        boolean entering = free > 0 && waiting.isEmpty();
+        free -= entering ? 1 : 0;
+        return entering;
+    }
+
     synchronized void leave() {
         free++;
         wakeFirst();

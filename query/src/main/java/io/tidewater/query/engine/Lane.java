@@ -2,6 +2,8 @@ package io.tidewater.query.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.dialect.Engine;
 import io.tidewater.dialect.JavaFunction;
 import io.tidewater.query.duckdb.DuckChunk;
@@ -10,6 +12,9 @@ import io.tidewater.query.duckdb.DuckDatabase;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.duckdb.DuckVector;
 import io.tidewater.query.duckdb.ScalarFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,7 +32,34 @@ final class Lane implements AutoCloseable {
     private final Deque<PlanCache> idle = new ArrayDeque<>();
     private boolean closed;
 
-    Lane(Map<String, String> options, long spillBytes) {
+    /** Has no threads of its own, and never spills. */
+    static Lane quick(EngineLimits limits) {
+        return new Lane(
+                Map.of("threads", "1", "memory_limit", limits.memoryBytes() / 4 + "B", "temp_directory", ""), 0);
+    }
+
+    static Lane heavy(EngineLimits limits) {
+        try {
+            Files.createDirectories(limits.spillDirectory());
+            MoreFiles.deleteDirectoryContents(limits.spillDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Map<String, String> options = Map.of(
+                "threads",
+                Integer.toString(limits.heavyThreads()),
+                "memory_limit",
+                limits.memoryBytes() / 4 * 3 + "B",
+                "temp_directory",
+                limits.spillDirectory().toString(),
+                "scheduler_process_partial",
+                "true",
+                "preserve_insertion_order",
+                "false");
+        return new Lane(options, limits.spillBytes());
+    }
+
+    private Lane(Map<String, String> options, long spillBytes) {
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
         // The instance stores nothing that one query's internal error could damage for the others.
@@ -51,7 +83,7 @@ final class Lane implements AutoCloseable {
     /** The connection used last, whose plans are the likeliest to be wanted again. */
     synchronized PlanCache borrow() {
         if (closed) {
-            throw QueryEngine.shuttingDown();
+            throw Failures.shuttingDown();
         }
         return idle.isEmpty() ? new PlanCache(database.connect()) : idle.pop();
     }

@@ -2,23 +2,26 @@ package io.tidewater.query.engine;
 
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.scan.Cancellation;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The handle by which other threads watch and stop one execution. */
+/** The handle by which other threads watch and stop one execution. {@link QueryEngine} explains its stages. */
 public final class RunningQuery implements Cancellation {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final long NO_TRIAL = Long.MAX_VALUE;
-
     public enum Stage {
-        /** Waiting for its position, or sending rows that are already computed. */
+        /** Waiting for its position or for an equal query, or sending rows that are already computed. */
         READING,
         QUEUED,
         QUICK,
-        HEAVY;
+        HEAVY,
+        LONG,
+        /** Computing more of a large result. */
+        STREAMING;
+
+        boolean isInHeavyLane() {
+            return this == HEAVY || this == LONG || this == STREAMING;
+        }
 
         @Override
         public String toString() {
@@ -26,7 +29,10 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
-    /** The query has used up its time in the quick lane. */
+    /** @param longGate a free place there lets the query go on when its time is up */
+    record Trial(BooleanSupplier isUp, @Nullable Gate longGate) {}
+
+    /** The query has used up its time at this stage. */
     static final class TrialOver extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -36,14 +42,13 @@ public final class RunningQuery implements Cancellation {
     }
 
     private final Cancellation client;
-    private final long thread = Thread.currentThread().threadId();
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
     private volatile boolean evicted;
-    private long trialEndsAtCpuNanos = NO_TRIAL;
+    private @Nullable Gate place;
+    private @Nullable Trial trial;
     private @Nullable DuckConnection connection;
 
-    /** Must be made on the platform thread that will run the query. */
     public RunningQuery(Cancellation client) {
         this.client = client;
     }
@@ -56,11 +61,38 @@ public final class RunningQuery implements Cancellation {
     public void check() {
         client.check();
         if (evicted) {
-            throw QueryEngine.outOfRoom();
+            throw Failures.outOfRoom();
         }
         if (trialOver) {
             throw new TrialOver();
         }
+    }
+
+    void enter(Gate gate, Stage next) {
+        stage = Stage.QUEUED;
+        gate.enter(this);
+        synchronized (this) {
+            place = gate;
+            stage = next;
+        }
+    }
+
+    synchronized void leave() {
+        Objects.requireNonNull(place).leave();
+        place = null;
+        trial = null;
+        trialOver = false;
+        stage = Stage.READING;
+    }
+
+    synchronized void beginTrial(Trial limit) {
+        trial = limit;
+    }
+
+    /** Returns whether its time had run out, in which case the query may have been interrupted. */
+    synchronized boolean endTrial() {
+        trial = null;
+        return trialOver;
     }
 
     /** Makes the query fail, to free its memory. */
@@ -68,28 +100,24 @@ public final class RunningQuery implements Cancellation {
         evicted = true;
     }
 
-    void enter(Stage next) {
-        stage = next;
-    }
-
-    /** The budget is processor time, so that neither a cold cache nor a busy machine makes a query look heavy. */
-    synchronized void beginTrial(Duration budget) {
-        trialEndsAtCpuNanos = THREADS.getThreadCpuTime(thread) + budget.toNanos();
-    }
-
-    synchronized void endTrial() {
-        trialEndsAtCpuNanos = NO_TRIAL;
-        trialOver = false;
-    }
-
     /** Names the connection to interrupt, or with null makes sure that no more interrupts reach it. */
     synchronized void useConnection(@Nullable DuckConnection current) {
         connection = current;
     }
 
-    /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. Called often, from the watchdog's thread. */
+    /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. The watchdog calls it often. */
     synchronized void enforce() {
-        trialOver = trialEndsAtCpuNanos != NO_TRIAL && THREADS.getThreadCpuTime(thread) > trialEndsAtCpuNanos;
+        if (trial != null && trial.isUp().getAsBoolean()) {
+            Gate longGate = trial.longGate();
+            trial = null;
+            if (longGate != null && longGate.enterIfFree()) {
+                Objects.requireNonNull(place).leave();
+                place = longGate;
+                stage = Stage.LONG;
+            } else {
+                trialOver = true;
+            }
+        }
         interruptIfUnwanted();
     }
 

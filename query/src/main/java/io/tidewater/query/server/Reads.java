@@ -6,7 +6,7 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.session.SessionSettings;
 import io.tidewater.pgwire.session.SettingDefinition;
-import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.query.engine.Failures;
 import io.tidewater.query.scan.ReadException;
 import io.tidewater.query.snapshot.Database;
 import io.tidewater.query.snapshot.Mirror;
@@ -144,7 +144,7 @@ final class Reads {
                 client.checkCancelled();
             }
         } catch (ReadException e) {
-            throw QueryEngine.toClient(e);
+            throw Failures.of(e);
         }
     }
 

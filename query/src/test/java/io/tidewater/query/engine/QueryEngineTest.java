@@ -26,8 +26,17 @@ class QueryEngineTest {
 
     @BeforeEach
     void start() {
-        engine = new QueryEngine(
-                new EngineLimits(2, Duration.ofMillis(100), 1, 2, 200 << 20, dir.resolve("spill"), 60 << 20, 0));
+        engine = new QueryEngine(new EngineLimits(
+                2,
+                Duration.ofMillis(100),
+                1,
+                Duration.ofMillis(200),
+                2,
+                200 << 20,
+                dir.resolve("spill"),
+                60 << 20,
+                1 << 30,
+                0));
     }
 
     @AfterEach

@@ -29,7 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Several people on one node: runaway queries, limits and grants. */
 @Timeout(300)
 class SharingTest {
-    private static final String RUNAWAY = "SELECT max(a.n + b.n + c.n) FROM numbers a, numbers b, numbers c";
+    /** It differs from session to session, so that none waits for the answer of another. */
+    private static final String RUNAWAY =
+            "SELECT max(a.n + b.n + c.n), pg_backend_pid() FROM numbers a, numbers b, numbers c";
 
     private TestServer server;
     private Connection owner;
@@ -43,6 +45,8 @@ class SharingTest {
                         "1",
                         "query.heavy_threads",
                         "2",
+                        "query.heavy_time",
+                        "2s",
                         "query.memory",
                         "200MB",
                         "query.spill",
@@ -58,14 +62,16 @@ class SharingTest {
     }
 
     @Test
-    void runawayQueriesQueueInTheHeavyLaneWhereTheyCanBeListedAndCancelled() throws Exception {
+    void runawayQueriesWaitOnlyForEachOtherAndCanBeListedAndCancelled() throws Exception {
         List<CompletableFuture<String>> runaways = new ArrayList<>();
         for (int i = 0; i < 3; i++) {
             runaways.add(runAway(server.connect()));
         }
-        awaitLanes("heavy", "queued", "queued");
+        awaitLanes("long", "queued", "queued");
 
         assertThat(rows(owner, "SELECT count(*) FROM numbers WHERE n <= 7")).containsExactly("7");
+        // Too large a result for the quick lane, and yet it need not wait for the long queries.
+        assertThat(rows(owner, "SELECT n, n, n FROM numbers")).hasSize(100_000);
 
         for (String pid : rows(owner, "SELECT pid FROM tidewater.queries WHERE pid <> pg_backend_pid()")) {
             assertThat(rows(owner, "SELECT pg_cancel_backend(" + Integer.parseInt(pid) + ")"))
@@ -78,7 +84,7 @@ class SharingTest {
     void aQueryStopsWhenItsClientHasGone() throws Exception {
         Connection leaving = server.connect();
         CompletableFuture<String> runaway = runAway(leaving);
-        awaitLanes("heavy");
+        awaitLanes("long");
 
         leaving.abort(Runnable::run);
 

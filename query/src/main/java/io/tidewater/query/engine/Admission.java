@@ -1,0 +1,142 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.query.duckdb.DuckException;
+import io.tidewater.query.engine.RunningQuery.Stage;
+import io.tidewater.query.engine.RunningQuery.Trial;
+import io.tidewater.query.scan.ReadException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how many queries work at each stage, and watches them from a thread of its own. */
+final class Admission implements AutoCloseable {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int WATCH_MILLIS = 10;
+    private static final int MEMORY_WATCH_MILLIS = 50;
+
+    /** Results of this size are never refused, so that dashboards do not fail because of other clients' open cursors. */
+    private static final int UNCOUNTED_BYTES = 64 << 10;
+
+    private final EngineLimits limits;
+    private final Gate quickGate;
+    private final Gate heavyGate;
+    private final Gate longGate;
+    private final Gate streamGate;
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("query-watchdog").daemon().factory());
+
+    @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
+    Admission(EngineLimits limits) {
+        this.limits = limits;
+        quickGate = new Gate(limits.quickQueries());
+        heavyGate = new Gate(limits.heavyQueries());
+        longGate = new Gate(limits.heavyQueries());
+        streamGate = new Gate(2 * limits.heavyQueries());
+        watchdog.scheduleWithFixedDelay(
+                () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        var memory = new MemoryGuard(limits.memoryBytes());
+        watchdog.scheduleWithFixedDelay(() -> guard(memory), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for a place, does the task under the watchdog, and turns its errors into PostgreSQL's. */
+    <T extends @Nullable Object> T turn(Stage stage, RunningQuery query, Supplier<T> task) {
+        query.enter(gate(stage), stage);
+        working.add(query);
+        try {
+            return task.get();
+        } catch (DuckException e) {
+            query.check();
+            throw Failures.of(e);
+        } catch (ReadException e) {
+            throw Failures.of(e);
+        } finally {
+            working.remove(query);
+            query.leave();
+        }
+    }
+
+    /** A turn with the stage's limit on time. Returns null if the task did, or was stopped at that limit. */
+    @Nullable
+    Outcome trial(Stage stage, RunningQuery query, Supplier<@Nullable Outcome> task) {
+        try {
+            return turn(stage, query, () -> {
+                query.beginTrial(stage == Stage.QUICK ? quickTrial() : heavyTrial());
+                Outcome outcome = task.get();
+                if (query.endTrial() && outcome instanceof LaneRun interrupted) {
+                    interrupted.close();
+                    return null;
+                }
+                return outcome;
+            });
+        } catch (RunningQuery.TrialOver e) {
+            return null;
+        }
+    }
+
+    /** Counts a result that waits for its client, until the returned action is run. */
+    Runnable reserveHeap(long bytes) {
+        if (bytes <= UNCOUNTED_BYTES) {
+            return () -> {};
+        }
+        if (unsentBytes.addAndGet(bytes) > limits.unsentBytes()) {
+            unsentBytes.addAndGet(-bytes);
+            throw Failures.tooManyOpenResults();
+        }
+        return () -> unsentBytes.addAndGet(-bytes);
+    }
+
+    int running() {
+        return working.size();
+    }
+
+    int queued() {
+        return quickGate.queueLength() + heavyGate.queueLength() + longGate.queueLength();
+    }
+
+    @Override
+    public void close() {
+        working.forEach(RunningQuery::enforce);
+        watchdog.shutdownNow();
+    }
+
+    private Gate gate(Stage stage) {
+        return switch (stage) {
+            case QUICK -> quickGate;
+            case HEAVY -> heavyGate;
+            case LONG -> longGate;
+            case STREAMING -> streamGate;
+            case READING, QUEUED -> throw new IllegalArgumentException("No work is done while " + stage);
+        };
+    }
+
+    /** In processor time, so that neither a cold cache nor a busy machine makes a query look heavy. */
+    private Trial quickTrial() {
+        long thread = Thread.currentThread().threadId();
+        long end = THREADS.getCurrentThreadCpuTime() + limits.quickTime().toNanos();
+        return new Trial(() -> THREADS.getThreadCpuTime(thread) > end, null);
+    }
+
+    private Trial heavyTrial() {
+        long end = System.nanoTime() + limits.heavyTime().toNanos();
+        return new Trial(() -> System.nanoTime() - end > 0, longGate);
+    }
+
+    /** Nothing tells which query of the heavy lane holds the memory, so all of them stop. Quick ones end soon anyway. */
+    private void guard(MemoryGuard memory) {
+        List<RunningQuery> suspects =
+                working.stream().filter(query -> query.stage().isInHeavyLane()).toList();
+        if (!suspects.isEmpty() && memory.isRunningAway()) {
+            suspects.forEach(RunningQuery::evict);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.dialect.Engine;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.query.duckdb.DuckException;
+import io.tidewater.query.scan.ReadException;
+import java.util.Arrays;
+
+/** What the client is told when a query cannot be answered. */
+public final class Failures {
+    private Failures() {}
+
+    public static PgException of(ReadException e) {
+        SqlState state = Arrays.stream(SqlState.values())
+                .filter(candidate -> candidate.code().equals(e.reason().sqlState()))
+                .findFirst()
+                .orElse(SqlState.INTERNAL_ERROR);
+        return new PgException(state, String.valueOf(e.getMessage()), e);
+    }
+
+    static PgException of(DuckException e) {
+        return e.isOutOfMemory() ? outOfRoom() : Engine.error(e.getMessage());
+    }
+
+    static PgException outOfRoom() {
+        return new PgException(
+                        SqlState.OUT_OF_MEMORY, "the query needs more memory and disk than this node gives queries")
+                .withHint("Narrow it, or raise the settings query.memory and query.spill.");
+    }
+
+    static PgException tooManyOpenResults() {
+        return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
+                .withHint("Close cursors that are no longer read.");
+    }
+
+    static PgException shuttingDown() {
+        return new PgException(SqlState.ADMIN_SHUTDOWN, "the query node is shutting down");
+    }
+}

@@ -1,0 +1,114 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.query.duckdb.DuckChunk;
+import io.tidewater.query.duckdb.DuckResult;
+import io.tidewater.query.duckdb.DuckType;
+import io.tidewater.query.duckdb.DuckVector;
+import io.tidewater.query.scan.Batch;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query on one of a lane's connections. It copies the result to the heap about a megabyte at a time. */
+final class LaneRun implements Outcome {
+    static final int READ_AHEAD_BYTES = 2 << 20;
+
+    private static final long BATCH_BYTES = 1 << 20;
+
+    private final Lane lane;
+    private final RunningQuery query;
+    private final PlanCache plans;
+    private final DuckResult result;
+    private final Deque<Batch> ahead = new ArrayDeque<>();
+    private @Nullable DuckChunk chunk;
+    private int consumed;
+
+    private LaneRun(Lane lane, Job job, List<ScanSource> sources, RunningQuery query) {
+        this.lane = lane;
+        this.query = query;
+        plans = lane.borrow();
+        query.useConnection(plans.connection());
+        try {
+            result = plans.execute(job, sources, query);
+        } catch (RuntimeException e) {
+            giveBack();
+            throw e;
+        }
+    }
+
+    /** Runs the query until it has ended, or has yielded {@link #READ_AHEAD_BYTES}. */
+    static Outcome start(Lane lane, Job job, List<ScanSource> sources, RunningQuery query) {
+        var run = new LaneRun(lane, job, sources, query);
+        boolean unfinished = false;
+        try {
+            long bytes = 0;
+            for (Batch batch = run.fetch(); batch != null; batch = run.fetch()) {
+                run.ahead.add(batch);
+                bytes += batch.columns().stream()
+                        .mapToLong(ColumnVector::retainedBytes)
+                        .sum();
+                if (bytes > READ_AHEAD_BYTES) {
+                    unfinished = true;
+                    return run;
+                }
+            }
+            return new HeldRows(run.types(), List.copyOf(run.ahead), (int) bytes);
+        } finally {
+            if (!unfinished) {
+                run.close();
+            }
+        }
+    }
+
+    List<DuckType> types() {
+        return result.types();
+    }
+
+    @Nullable
+    Batch next() {
+        return ahead.isEmpty() ? fetch() : ahead.poll();
+    }
+
+    @Override
+    public void close() {
+        result.close();
+        giveBack();
+    }
+
+    private void giveBack() {
+        query.useConnection(null);
+        lane.giveBack(plans);
+    }
+
+    private @Nullable Batch fetch() {
+        while (chunk == null || consumed == chunk.rows()) {
+            consumed = 0;
+            chunk = result.next();
+            if (chunk == null) {
+                return null;
+            }
+        }
+        int end = batchEnd(chunk);
+        List<ColumnVector> columns = new ArrayList<>();
+        for (int i = 0; i < chunk.columnCount(); i++) {
+            columns.add(Vectors.read(chunk.column(i), consumed, end));
+        }
+        var batch = new Batch(end - consumed, columns);
+        consumed = end;
+        return batch;
+    }
+
+    private int batchEnd(DuckChunk rows) {
+        int end = consumed;
+        for (long bytes = 0; end < rows.rows() && bytes < BATCH_BYTES; end++) {
+            for (int i = 0; i < rows.columnCount(); i++) {
+                DuckVector column = rows.column(i);
+                bytes += Vectors.isString(column.type()) && !column.isNull(end) ? column.length(end) : Long.BYTES;
+            }
+        }
+        return end;
+    }
+}

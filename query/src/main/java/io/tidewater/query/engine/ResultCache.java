@@ -1,0 +1,70 @@
+package io.tidewater.query.engine;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Small results by query and position. Reads that shared a head check start at the same instant, so a query also waits
+ * for an equal one that is under way.
+ */
+final class ResultCache {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+
+    private record Key(String sql, List<? extends @Nullable Object> parameters, Object inputs) {}
+
+    private final boolean enabled;
+    private final Cache<Key, HeldRows> results;
+    private final Map<Key, CountDownLatch> underWay = new ConcurrentHashMap<>();
+    private final LongAdder hits = new LongAdder();
+
+    ResultCache(long bytes) {
+        enabled = bytes > 0;
+        results = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(bytes)
+                .<Key, HeldRows>weigher((key, rows) -> 1024 + key.sql().length() + rows.bytes())
+                // Under traffic a position is soon over, and its answers will never be asked for again.
+                .expireAfterAccess(Duration.ofSeconds(15))
+                .build();
+    }
+
+    Outcome get(Job job, RunningQuery query, Supplier<Outcome> compute) {
+        if (!enabled || job.inputs() == null) {
+            return compute.get();
+        }
+        var key = new Key(job.sql(), job.parameters(), job.inputs());
+        var done = new CountDownLatch(1);
+        CountDownLatch other = underWay.putIfAbsent(key, done);
+        try {
+            while (other != null && !Uninterruptibles.awaitUninterruptibly(other, CHECK_INTERVAL)) {
+                query.check();
+            }
+            HeldRows known = results.getIfPresent(key);
+            if (known != null) {
+                hits.increment();
+                return known;
+            }
+            Outcome outcome = compute.get();
+            if (outcome instanceof HeldRows rows) {
+                results.put(key, rows);
+            }
+            return outcome;
+        } finally {
+            underWay.remove(key, done);
+            done.countDown();
+        }
+    }
+
+    long hits() {
+        return hits.sum();
+    }
+}
