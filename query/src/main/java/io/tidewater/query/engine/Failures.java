@@ -34,6 +34,10 @@ public final class Failures {
                 .withHint("Close cursors that are no longer read.");
     }
 
+    static PgException tooLarge(String what, long limit) {
+        return new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "%s is larger than %d MB".formatted(what, limit >> 20));
+    }
+
     static PgException shuttingDown() {
         return new PgException(SqlState.ADMIN_SHUTDOWN, "the query node is shutting down");
     }

@@ -134,7 +134,12 @@ final class Lane implements AutoCloseable {
             into[i] = switch (column.type().kind()) {
                 case BOOLEAN -> column.getLong(row) != 0;
                 case DOUBLE -> column.getDouble(row);
-                case VARCHAR -> new String(column.getBytes(row), UTF_8);
+                case VARCHAR -> {
+                    if (column.length(row) > LaneRun.MAX_ROW_BYTES) {
+                        throw Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES);
+                    }
+                    yield new String(column.getBytes(row), UTF_8);
+                }
                 default -> column.getLong(row);
             };
         }

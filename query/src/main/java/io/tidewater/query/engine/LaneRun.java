@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A query on one of a lane's connections. It copies the result to the heap about a megabyte at a time. */
 final class LaneRun implements Outcome {
-    static final int READ_AHEAD_BYTES = 2 << 20;
+    /** Room for two of the largest values that the source takes, and more on a large heap. */
+    static final long MAX_ROW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 32, 130 << 20, 512 << 20);
 
+    private static final int READ_AHEAD_BYTES = 2 << 20;
     private static final long BATCH_BYTES = 1 << 20;
 
     private final Lane lane;
@@ -25,6 +27,7 @@ final class LaneRun implements Outcome {
     private final Deque<Batch> ahead = new ArrayDeque<>();
     private @Nullable DuckChunk chunk;
     private int consumed;
+    private long bytesAhead;
 
     private LaneRun(Lane lane, Job job, List<ScanSource> sources, RunningQuery query) {
         this.lane = lane;
@@ -44,23 +47,26 @@ final class LaneRun implements Outcome {
         var run = new LaneRun(lane, job, sources, query);
         boolean unfinished = false;
         try {
-            long bytes = 0;
             for (Batch batch = run.fetch(); batch != null; batch = run.fetch()) {
                 run.ahead.add(batch);
-                bytes += batch.columns().stream()
+                run.bytesAhead += batch.columns().stream()
                         .mapToLong(ColumnVector::retainedBytes)
                         .sum();
-                if (bytes > READ_AHEAD_BYTES) {
+                if (run.bytesAhead > READ_AHEAD_BYTES) {
                     unfinished = true;
                     return run;
                 }
             }
-            return new HeldRows(run.types(), List.copyOf(run.ahead), (int) bytes);
+            return new HeldRows(run.types(), List.copyOf(run.ahead), (int) run.bytesAhead);
         } finally {
             if (!unfinished) {
                 run.close();
             }
         }
+    }
+
+    long bytesAhead() {
+        return bytesAhead;
     }
 
     List<DuckType> types() {
@@ -107,6 +113,9 @@ final class LaneRun implements Outcome {
             for (int i = 0; i < rows.columnCount(); i++) {
                 DuckVector column = rows.column(i);
                 bytes += Vectors.isString(column.type()) && !column.isNull(end) ? column.length(end) : Long.BYTES;
+            }
+            if (bytes > MAX_ROW_BYTES) {
+                throw Failures.tooLarge("a row of the result", MAX_ROW_BYTES);
             }
         }
         return end;

@@ -85,7 +85,7 @@ public final class QueryEngine implements AutoCloseable {
         }
         heavyRuns.increment();
         Supplier<Outcome> inHeavyLane = () -> LaneRun.start(heavy, job, sources.get(), query);
-        outcome = admission.trial(Stage.HEAVY, query, inHeavyLane::get);
+        outcome = admission.trial(Stage.HEAVY, query, inHeavyLane);
         return outcome != null ? outcome : admission.turn(Stage.LONG, query, inHeavyLane);
     }
 
@@ -107,7 +107,7 @@ public final class QueryEngine implements AutoCloseable {
     private Answer stream(LaneRun run, RunningQuery query) {
         Runnable release;
         try {
-            release = admission.reserveHeap(2L * LaneRun.READ_AHEAD_BYTES);
+            release = admission.reserveHeap(2 * run.bytesAhead());
         } catch (RuntimeException e) {
             run.close();
             throw e;

@@ -19,7 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class ResultCache {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
 
-    private record Key(String sql, List<? extends @Nullable Object> parameters, Object inputs) {}
+    private record Key(String sql, List<? extends @Nullable Object> parameters, Object inputs) {
+        /** A list of values in the text is held again, as objects, in the scans' filters. */
+        int bytes() {
+            long text = sql.length()
+                    + parameters.stream()
+                            .mapToLong(value -> String.valueOf(value).length())
+                            .sum();
+            return (int) Math.min(1024 + 8 * text, 1 << 30);
+        }
+    }
 
     private final boolean enabled;
     private final Cache<Key, HeldRows> results;
@@ -31,7 +40,7 @@ final class ResultCache {
         results = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(bytes)
-                .<Key, HeldRows>weigher((key, rows) -> 1024 + key.sql().length() + rows.bytes())
+                .<Key, HeldRows>weigher((key, rows) -> key.bytes() + rows.bytes())
                 // Under traffic a position is soon over, and its answers will never be asked for again.
                 .expireAfterAccess(Duration.ofSeconds(15))
                 .build();

@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 
 /** A plan with its parameters' values, at one position. */
 final class BoundQuery {
-    /** With the SQL, all that a repeatable query's answer depends on. Both databases agree at any one position. */
-    private record Inputs(long position, List<ScanRequest> requests) {}
+    /** With the SQL, all that a repeatable query's answer depends on. */
+    private record Inputs(String database, long position, List<ScanRequest> requests) {}
 
     private final QueryPlan plan;
     private final StatementScope scope;
@@ -55,7 +55,10 @@ final class BoundQuery {
     Job job(boolean mayReuseAnswer) {
         Translation translation = plan.translation();
         Inputs inputs = mayReuseAnswer && plan.isRepeatable()
-                ? new Inputs(requests.isEmpty() ? 0 : scope.snapshot().position(), requests)
+                ? new Inputs(
+                        scope.database(),
+                        requests.isEmpty() ? 0 : scope.snapshot().position(),
+                        requests)
                 : null;
         return new Job(translation.sql(), binding.parameters(), translation.scans(), scans, inputs);
     }

@@ -52,6 +52,10 @@ final class StatementScope {
         this.reads = reads;
     }
 
+    String database() {
+        return client.database();
+    }
+
     Snapshot snapshot() {
         if (snapshot == null) {
             snapshot = reads.read(Function.identity(), _ -> {});

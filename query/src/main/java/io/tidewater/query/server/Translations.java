@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Translates each statement once for all sessions, until a table's schema changes. */
 final class Translations {
-    private static final long MAX_BYTES = 32 << 20;
+    private static final long MAX_CHARACTERS = 8 << 20;
 
     private record Key(Namespace namespace, String sql, List<PgType> declared, ZoneId zone, String searchPath) {}
 
@@ -27,9 +27,9 @@ final class Translations {
 
     private final Cache<Key, QueryPlan> plans = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(MAX_BYTES)
+            .maximumWeight(MAX_CHARACTERS)
             .<Key, QueryPlan>weigher((key, plan) ->
-                    4096 + key.sql().length() + plan.translation().sql().length())
+                    1024 + key.sql().length() + plan.translation().sql().length())
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
 

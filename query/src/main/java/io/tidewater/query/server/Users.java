@@ -34,6 +34,8 @@ public final class Users {
             store.refresh();
         } catch (StoreException e) {
             LOG.debug("The users could not be read", e);
+        } catch (RuntimeException e) {
+            LOG.warn("The stored users are unreadable, so the last list that was read holds: {}", e.getMessage());
         }
     }
 

@@ -68,6 +68,14 @@ class QueryEngineTest {
     }
 
     @Test
+    void aRowThatCouldExhaustTheHeapIsRefused() {
+        assertThatThrownBy(
+                        () -> sum(
+                                "SELECT 1, s, s, s, s, s, s, s, s, s FROM (SELECT repeat('x', 60000000 + range) AS s FROM range(1))"))
+                .hasMessageContaining("a row of the result is larger than");
+    }
+
+    @Test
     void anErrorAfterTheFirstRowsIsNotTakenForTheEnd() {
         assertThatThrownBy(() ->
                         sum("SELECT CASE WHEN range < 2000000 THEN range ELSE error('late') END FROM range(3000000)"))

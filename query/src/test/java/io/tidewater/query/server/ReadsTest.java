@@ -15,8 +15,13 @@ import io.tidewater.table.vector.RowBlock;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +175,25 @@ class ReadsTest {
         assertThat(rows(live, sum)).containsExactly("10");
         String dice = "SELECT max(random()) FROM numbers";
         assertThat(rows(live, dice)).isNotEqualTo(rows(live, dice));
+    }
+
+    @Test
+    void equalQueriesThatArriveTogetherAreComputedOnce() throws Exception {
+        server.commitNumbers(3000);
+        var together = new Phaser(4);
+        server.mirror.beforeRead = together::arriveAndAwaitAdvance;
+        Callable<List<String>> analyst = () -> {
+            try (Connection connection = server.connect()) {
+                return rows(connection, "SELECT max(a.n + b.n) FROM numbers a, numbers b");
+            }
+        };
+
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(threads.invokeAll(Collections.nCopies(4, analyst)))
+                    .map(Future::get)
+                    .containsOnly(List.of("6000"));
+        }
+        assertThat(server.mirror.scansPlanned).hasValue(1);
     }
 
     @Test
