@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ public final class NodeHost {
                 (thread, failure) -> LOG.error("Thread {} failed.", thread.getName(), failure));
         Node node = Roles.start(context, host.store);
         host.node = node;
+        unlinkUnpackedLibraries();
         LOG.info("{} started on {}.", context.self().name(), context.self().address());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             LOG.info("{} is stopping.", context.self().name());
@@ -100,6 +103,23 @@ public final class NodeHost {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9);
         gauges.put(Gauges.RESIDENT_BYTES, residentBytes());
         return new NodeReport(report.serving(), report.leader(), report.problems(), gauges);
+    }
+
+    /** RocksDB and DuckDB unpack themselves into the temporary folder, where a killed node would leave them. */
+    private static void unlinkUnpackedLibraries() {
+        Pattern unpacked = Pattern.compile(" ("
+                + Pattern.quote(Path.of(System.getProperty("java.io.tmpdir")).toString())
+                + "/lib(rocksdbjni|duckdb_java)\\d+\\.so)$");
+        try (Stream<String> mappings = Files.lines(Path.of("/proc/self/maps"))) {
+            for (String library : mappings.map(unpacked::matcher)
+                    .filter(Matcher::find)
+                    .map(found -> found.group(1))
+                    .toList()) {
+                Files.deleteIfExists(Path.of(library));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static long residentBytes() {
