@@ -177,7 +177,7 @@ class ApplyTest {
     void aDamagedCheckpointIsNeverReadAsState() {
         TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of());
         IntStream.range(0, 20).forEach(_ -> mirror.round());
-        mirror.objects.damage(mirror.state().checkpoint().object(), 5);
+        mirror.objects.damage(mirror.state().checkpoint().objects().getFirst(), 5);
 
         assertThatThrownBy(mirror::restart)
                 .isInstanceOf(CorruptDataException.class)

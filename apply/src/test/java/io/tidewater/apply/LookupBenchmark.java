@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Files are small, so that a table in memory has as many runs as one of terabytes. Each line is one round after growth.
  */
 final class LookupBenchmark {
-    private static final int ROUND_ROWS = 100_000;
+    private static final int ROUND_ROWS = 25_000;
     private static final int ROUNDS = 1024;
 
     private LookupBenchmark() {}
@@ -24,7 +24,7 @@ final class LookupBenchmark {
         Orders.Keying keying = Orders.Keying.valueOf(arguments[0]);
         int mostLines = Integer.parseInt(arguments[1]);
         System.out.println(
-                "key runs  rows (M)  files  runs  | reads, ms: 100 old keys cold | 100 old keys warm | a full round warm | MB written");
+                "key runs  rows (M)  files  runs  | reads, ms: 10 old keys cold | 10 old keys warm | a full round warm | MB written");
         for (boolean keyRuns : List.of(false, true)) {
             run(
                     new Orders(1, keying, mostLines, 1),
@@ -36,7 +36,7 @@ final class LookupBenchmark {
 
     private static void run(Orders orders, int commits, long cacheBytes, boolean keyRuns) {
         TestMirror mirror = new TestMirror(
-                new Limits(1, 256 << 20, 24_000_000, 256 << 10, 64 << 10, 8, cacheBytes, 2048, 64),
+                new Limits(1, 256 << 20, 24_000_000, 64 << 10, 16 << 10, 8, cacheBytes, 2048, 64),
                 Duration.ofSeconds(30));
         if (!keyRuns) {
             mirror.duties.remove(Duty.INDEX_KEYS);
@@ -48,10 +48,10 @@ final class LookupBenchmark {
             mirror.publish(List.of(), List.of(full.get()));
             mirror.round();
             if (round == ROUNDS / 16 || round == ROUNDS / 4 || round == ROUNDS) {
-                String warm = measure(mirror, orders.next(mirror, 0, 0, 1, 100));
+                String warm = measure(mirror, orders.next(mirror, 0, 0, 1, 10));
                 String whole = measure(mirror, full.get());
                 mirror.restart();
-                String cold = measure(mirror, orders.next(mirror, 0, 0, 1, 100));
+                String cold = measure(mirror, orders.next(mirror, 0, 0, 1, 10));
                 TableState table = mirror.state().table(1);
                 System.out.printf(
                         "%-8s  %8.1f  %5d  %4d  | %s | %s | %s | key runs %d MB, files %d MB%n",

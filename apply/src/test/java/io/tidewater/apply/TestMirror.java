@@ -94,7 +94,7 @@ final class TestMirror {
         columns.addAll(List.of(
                 LongVector.repeat(position, size),
                 LongVector.of(LongStream.range(0, size).toArray()),
-                LongVector.repeat(position, size),
+                LongVector.repeat(micros(), size),
                 ChangeColumns.operations(operations)));
         KeyEncoding encoding = KeyEncoding.of(table);
         RowBlock sorted = new RowBlock(columns).take(KeyOrder.sort(encoding.keys(rows)));
@@ -128,7 +128,7 @@ final class TestMirror {
     }
 
     void publish(List<SchemaChange> schemaChanges, List<TableSteps> tables) {
-        Watermark head = new Watermark(last.through() + 1, 0, 0);
+        Watermark head = new Watermark(last.through() + 1, micros(), 0);
         last = new MetalogEntry(
                 last.through(),
                 head,
@@ -160,5 +160,9 @@ final class TestMirror {
                         .take(vectors.mask(file.deletes())
                                 .visibleRows(0, file.file().rows())))
                 .toList();
+    }
+
+    private long micros() {
+        return clock.nanoTime() / 1000;
     }
 }

@@ -15,6 +15,7 @@ import io.tidewater.query.snapshot.FollowerOptions;
 import io.tidewater.query.snapshot.Mirror;
 import io.tidewater.query.snapshot.MirrorFollower;
 import io.tidewater.simulation.check.Analysts;
+import io.tidewater.simulation.check.Ledger;
 import io.tidewater.simulation.model.Source;
 import io.tidewater.simulation.world.Host;
 import io.tidewater.simulation.world.Network;
@@ -59,18 +60,27 @@ final class Cluster {
     private final Network network;
     private final RandomGenerator random;
     private final Source source;
+    private final Ledger ledger;
     private final Analysts analysts;
     private final Map<String, Mirror> mirrors = new TreeMap<>();
     private final Map<String, Supplier<NodeReport>> reports = new TreeMap<>();
     private final Node capture;
     private final List<Node> nodes;
 
-    Cluster(Plan plan, Scheduler scheduler, Network network, RandomGenerator random, Source source, Analysts analysts) {
+    Cluster(
+            Plan plan,
+            Scheduler scheduler,
+            Network network,
+            RandomGenerator random,
+            Source source,
+            Ledger ledger,
+            Analysts analysts) {
         this.plan = plan;
         this.scheduler = scheduler;
         this.network = network;
         this.random = random;
         this.source = source;
+        this.ledger = ledger;
         this.analysts = analysts;
         capture = new Node("capture", this::runCapture);
         nodes = List.of(
@@ -125,7 +135,9 @@ final class Cluster {
         for (Duty duty : Duty.values()) {
             host.loop(() -> {
                 try {
-                    return worker.step(duty);
+                    Duration pause = worker.step(duty);
+                    ledger.checkBelief(worker.state());
+                    return pause;
                 } catch (StoreException | MissingFileException | BelowFloorException _) {
                     // A node that stalled past the retention meets the last two. Any other exception is a bug.
                     return Duration.ofMillis(300);

@@ -57,7 +57,7 @@ public final class Simulation {
         network = new Network(scheduler, ledger, random, Plan.LONGEST_STALL);
         analysts = new Analysts(source, random);
         clock = new Host("clock", scheduler, random, false);
-        cluster = new Cluster(plan, scheduler, network, random, source, analysts);
+        cluster = new Cluster(plan, scheduler, network, random, source, ledger, analysts);
     }
 
     /** Throws {@link AssertionError}, with the seed, if a promise is broken or a node meets a bug. */
@@ -198,7 +198,7 @@ public final class Simulation {
                 () -> {
                     garbage.removeIf(key -> ledger.get(key).isEmpty()
                             || ledger.state().uses().containsKey(key)
-                            || key.equals(ledger.state().checkpoint().object()));
+                            || ledger.state().checkpoint().objects().contains(key));
                     return garbage.isEmpty();
                 },
                 () -> garbage + " stay");

@@ -57,7 +57,7 @@ public final class OrphanSweeper {
         keys.stream()
                 .filter(key -> !state.uses().containsKey(key) && hasEnded(state, key))
                 .forEach(orphans::add);
-        orphans.remove(state.checkpoint().object());
+        state.checkpoint().objects().forEach(orphans::remove);
         if (!orphans.isEmpty()) {
             state.condemned().values().forEach(condemned -> condemned.objects().forEach(orphans::remove));
         }

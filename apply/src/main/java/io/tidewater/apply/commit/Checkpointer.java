@@ -5,12 +5,14 @@ import io.tidewater.table.state.Checkpoint;
 import io.tidewater.table.state.CheckpointCodec;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
+import java.util.Arrays;
 
 /** Stores the whole state whenever replaying the entries since the last time would cost a reader about as much. */
 public final class Checkpointer {
     /** Fetching an entry takes about as long as loading this much of a checkpoint. */
     private static final long BYTES_PER_ENTRY = 64 << 10;
 
+    private static final int LEAST_PART_BYTES = 16 << 10;
     private static final long LEAST_LOGGED_BYTES = 8 << 20;
 
     private final Workbench bench;
@@ -30,10 +32,17 @@ public final class Checkpointer {
         if ((entries >= bench.limits().checkpointEntries() || logged >= LEAST_LOGGED_BYTES)
                 && entries * BYTES_PER_ENTRY + logged >= lastSize) {
             try (Draft draft = committer.draft()) {
-                Checkpoint checkpoint = new Checkpoint(
-                        state.version(), draft.owner().key(ObjectNames.CHECKPOINTS, Long.toString(state.version())));
                 byte[] bytes = CheckpointCodec.encode(state);
-                bench.create(checkpoint.object(), bytes);
+                int partBytes = Math.max(LEAST_PART_BYTES, bench.limits().settledBytes());
+                Checkpoint checkpoint = new Checkpoint(
+                        state.version(),
+                        draft.owner().key(ObjectNames.CHECKPOINTS, state.version() + "-"),
+                        Math.ceilDiv(bytes.length, partBytes));
+                int start = 0;
+                for (String key : checkpoint.objects()) {
+                    bench.create(key, Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + partBytes)));
+                    start += partBytes;
+                }
                 committer.publish(checkpoint);
                 lastSize = bytes.length;
                 loggedBefore += logged;

@@ -15,17 +15,14 @@ import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -51,24 +48,22 @@ public final class RowFinder {
     private final KeyCache cache;
     private final DeleteVectors vectors;
     private final TableSchema table;
-    private final Map<Long, TargetFile> files;
-    private final List<KeyRun> runs;
+    private final NavigableMap<Long, TargetFile> files;
+    private final FileDirectory directory;
 
     public RowFinder(
             Workbench bench,
             KeyCache cache,
             DeleteVectors vectors,
             TableSchema table,
-            Map<Long, TargetFile> files,
-            Collection<KeyRun> runs) {
+            NavigableMap<Long, TargetFile> files,
+            FileDirectory directory) {
         this.bench = bench;
         this.cache = cache;
         this.vectors = vectors;
         this.table = table;
         this.files = files;
-        this.runs = runs.stream()
-                .sorted(Comparator.comparingLong(KeyRun::bytes).reversed())
-                .toList();
+        this.directory = directory;
     }
 
     /** Adds the live rows that have these keys, and perhaps deleted ones, to {@code found}, by file id. */
@@ -106,13 +101,13 @@ public final class RowFinder {
         Consumer<Hit> note = hit -> {
             found.computeIfAbsent(hit.fileId(), _ -> new RoaringBitmap())
                     .add(hit.row(), (long) hit.row() + hit.count());
-            if (!runs.isEmpty()) {
+            if (!directory.keyRuns().isEmpty()) {
                 hits.add(hit);
             }
         };
         searchFiles(batch, note);
         List<Probes> missing = batch;
-        for (KeyRun run : runs) {
+        for (KeyRun run : directory.keyRuns()) {
             missing = withoutLive(missing, hits);
             hits.clear();
             searchRun(run, missing, note);
@@ -120,10 +115,9 @@ public final class RowFinder {
     }
 
     private void searchFiles(List<Probes> batch, Consumer<Hit> note) {
-        Set<Long> covered = runs.stream().flatMap(run -> run.fileIds().stream()).collect(Collectors.toSet());
-        List<TargetFile> candidates = files.values().stream()
-                .filter(file -> !covered.contains(file.id())
-                        && mayMatch(batch, file.id(), file.file().keys()))
+        List<TargetFile> candidates = directory
+                .candidates(files, range -> mayMatch(batch, 0, range))
+                .filter(file -> mayMatch(batch, file.id(), file.file().keys()))
                 .toList();
         Map<Extent, Long> ids = new HashMap<>();
         candidates.forEach(file -> ids.put(Inputs.extent(file.file()), file.id()));

@@ -8,6 +8,7 @@ import io.tidewater.apply.changes.Schemas;
 import io.tidewater.apply.changes.SegmentMerger;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Draft;
+import io.tidewater.apply.keys.FileDirectory;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.RowFinder;
 import io.tidewater.apply.work.Outputs;
@@ -23,7 +24,6 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
-import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Span;
@@ -32,11 +32,12 @@ import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -57,6 +58,7 @@ public final class Applier {
     private final DeleteVectors vectors;
     private final Turn turn;
     private final Pace storeDeletes;
+    private final Map<Integer, FileDirectory> directories = new ConcurrentHashMap<>();
     private final Set<FileName> touched = new LinkedHashSet<>();
 
     public Applier(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors) {
@@ -94,6 +96,7 @@ public final class Applier {
 
     private boolean applyRound() {
         MirrorState state = committer.state();
+        directories.keySet().retainAll(state.tables().keySet());
         List<Span> spans = Tiers.within(
                         bench.limits().roundRows(),
                         Lists.newArrayList(Iterables.limit(state.pending().values(), 64)),
@@ -117,7 +120,6 @@ public final class Applier {
     private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch) {
         TableSchema table = stretch.table();
         TableEdit edit = new TableEdit(state, table.id(), vectors);
-        long now = committer.clockMillis();
         List<RowFinder.Sought> sought = new ArrayList<>();
         for (Step step : stretch.steps()) {
             switch (step) {
@@ -132,17 +134,13 @@ public final class Applier {
                         sought.add(new RowFinder.Sought(
                                 file, RoaringBitmap.flip(outline.fresh().bitmap(), 0L, file.rows()), edit.nextId()));
                     }
-                    edit.add(
-                            file,
-                            outline.dead(),
-                            new Lineage(0, segment.kind(), segment.firstPosition(), segment.lastPosition(), now, now));
+                    edit.add(file, outline.dead(), Lineage.of(segment));
                 }
             }
         }
-        Collection<KeyRun> runs = state.tables().containsKey(table.id())
-                ? state.table(table.id()).keyRuns().values()
-                : List.of();
-        new RowFinder(bench, keys, vectors, table, edit.files(), runs).find(sought, edit.hidden());
+        FileDirectory directory = directories.computeIfAbsent(table.id(), _ -> new FileDirectory(bench.limits()));
+        Optional.ofNullable(state.tables().get(table.id())).ifPresent(directory::follow);
+        new RowFinder(bench, keys, vectors, table, edit.files(), directory).find(sought, edit.hidden());
         return edit.settle(bench);
     }
 
@@ -179,7 +177,8 @@ public final class Applier {
             }
             survivors += live;
         }
-        new RowFinder(bench, keys, vectors, table.schema(), edit.addedFiles(), List.of()).find(sought, edit.hidden());
+        new RowFinder(bench, keys, vectors, table.schema(), edit.addedFiles(), new FileDirectory(bench.limits()))
+                .find(sought, edit.hidden());
         long carried = edit.settle(bench).addedFiles().values().stream()
                 .mapToLong(TargetFile::liveRows)
                 .sum();

@@ -31,6 +31,7 @@ public final class KeyIndexer {
     private final KeyCache keys;
     private final DeleteVectors vectors;
     private final Duration pause;
+    private long steps;
 
     public KeyIndexer(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors, Duration interval) {
         this.bench = bench;
@@ -43,9 +44,12 @@ public final class KeyIndexer {
     /** Writes at most one key run for each table, and returns how long to wait before the next step. */
     public Duration step() {
         boolean worked = false;
+        steps++;
         for (int id : committer.state().tables().keySet()) {
             TableState table = committer.state().tables().get(id);
-            worked |= table != null && (dropUnused(table) || indexFiles(table) || mergeRuns(table));
+            worked |= table != null
+                    && steps % (1 + table.files().size() / bench.limits().recentFiles()) == 0
+                    && (dropUnused(table) || indexFiles(table) || mergeRuns(table));
         }
         return worked ? Duration.ZERO : pause;
     }

@@ -3,10 +3,11 @@ package io.tidewater.apply.tables;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Lineage;
-import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -26,8 +27,8 @@ final class RewritePlanner {
     }
 
     /** No two jobs share a file, and none has a busy one. */
-    List<Rewrite> plan(TableState table, Set<Long> busy, long nowMillis) {
-        List<Run> runs = Run.of(table.files().values()).stream()
+    List<Rewrite> plan(TableSchema table, Collection<TargetFile> files, Set<Long> busy, long nowMicros) {
+        List<Run> runs = Run.of(files).stream()
                 .sorted(Comparator.comparingLong(run -> run.lineage().lastPosition()))
                 .toList();
         List<List<TargetFile>> jobs = new ArrayList<>();
@@ -39,22 +40,22 @@ final class RewritePlanner {
                     run -> run.liveBytes() <= limits.largestRunBytes()
                             && run.files().stream().noneMatch(file -> busy.contains(file.id())))) {
                 Tiers.ripe(free, Run::liveBytes, SMALLEST_BYTES, limits.fanIn())
-                        .forEach(ripe -> choose(ripe, nowMillis, jobs));
+                        .forEach(ripe -> choose(ripe, nowMicros, jobs));
             }
         }
         Set<Long> taken = new HashSet<>(busy);
         jobs.forEach(job -> job.forEach(file -> taken.add(file.id())));
-        for (TargetFile file : table.files().values()) {
+        for (TargetFile file : files) {
             if (file.liveRows() < file.file().rows() / 4
                     && file.file().length() >= limits.packedBytes()
                     && !taken.contains(file.id())) {
                 jobs.add(List.of(file));
             }
         }
-        return jobs.stream().map(files -> new Rewrite(table.schema(), files)).toList();
+        return jobs.stream().map(inputs -> new Rewrite(table, inputs)).toList();
     }
 
-    private void choose(List<Run> ripe, long nowMillis, List<List<TargetFile>> jobs) {
+    private void choose(List<Run> ripe, long nowMicros, List<List<TargetFile>> jobs) {
         int start = 0;
         for (int end = limits.fanIn(); end <= ripe.size(); end = Math.max(end + 1, start + limits.fanIn())) {
             List<Run> window = ripe.subList(start, end);
@@ -63,7 +64,7 @@ final class RewritePlanner {
                 continue;
             }
             if (bytes < limits.settledBytes()
-                    || (hasCooled(window, nowMillis) && (bytes < limits.fileBytes() || overlap(window)))) {
+                    || (hasCooled(window, nowMicros) && (bytes < limits.fileBytes() || overlap(window)))) {
                 for (List<Run> part : Tiers.within(limits.taskBytes(), window, Run::weight)) {
                     if (part.size() > 1) {
                         jobs.add(part.stream()
@@ -78,10 +79,10 @@ final class RewritePlanner {
         }
     }
 
-    /** A query for the last few seconds must not have to read minutes, so a merged run is at least as old as it is long. */
-    private static boolean hasCooled(List<Run> window, long nowMillis) {
+    /** A query for the last few seconds must not have to read minutes, so a merged run is at least as old as it is long. After a jump of the source's clock it may seem to lie ahead. */
+    private static boolean hasCooled(List<Run> window, long nowMicros) {
         Lineage all = window.stream().map(Run::lineage).reduce(Lineage::join).orElseThrow();
-        return nowMillis - all.lastAppliedMillis() >= all.lastAppliedMillis() - all.firstAppliedMillis();
+        return Math.abs(nowMicros - all.lastCommitMicros()) >= all.lastCommitMicros() - all.firstCommitMicros();
     }
 
     /** Whether some key lies in the ranges of most of the runs. */

@@ -11,7 +11,18 @@ import java.util.List;
 import java.util.Map;
 
 /** Target files that were written together, in the order of their keys, which do not overlap. */
-record Run(List<TargetFile> files) {
+record Run(List<TargetFile> files, KeyRange keys, long liveBytes) {
+    private Run(List<TargetFile> files) {
+        this(
+                files,
+                files.getFirst().file().keys().span(files.getLast().file().keys()),
+                files.stream()
+                        .mapToLong(file -> (long) file.file().length()
+                                * file.liveRows()
+                                / file.file().rows())
+                        .sum());
+    }
+
     /** From files in the order of their ids. */
     static List<Run> of(Collection<TargetFile> files) {
         Map<Long, List<TargetFile>> runs = new LinkedHashMap<>();
@@ -22,18 +33,6 @@ record Run(List<TargetFile> files) {
 
     Lineage lineage() {
         return files.getFirst().lineage();
-    }
-
-    KeyRange keys() {
-        return files.getFirst().file().keys().span(files.getLast().file().keys());
-    }
-
-    long liveBytes() {
-        return files.stream()
-                .mapToLong(file -> (long) file.file().length()
-                        * file.liveRows()
-                        / file.file().rows())
-                .sum();
     }
 
     /** The heap that reading it takes. */

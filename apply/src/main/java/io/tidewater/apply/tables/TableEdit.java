@@ -15,6 +15,7 @@ import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,7 +43,7 @@ final class TableEdit {
     }
 
     /** The files as they stand now. */
-    Map<Long, TargetFile> files() {
+    NavigableMap<Long, TargetFile> files() {
         return files;
     }
 
@@ -51,7 +52,7 @@ final class TableEdit {
         return nextId;
     }
 
-    Map<Long, TargetFile> addedFiles() {
+    NavigableMap<Long, TargetFile> addedFiles() {
         return files.tailMap(NEW_IDS, true);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.apply.tables;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.commit.ObjectNames;
@@ -17,6 +19,7 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,8 +34,6 @@ public final class TargetCompactor {
     private static final int MOST_POSTED = 4;
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
     private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
-    /** Planning looks at all of a table's files, so a table with many is looked at less often. */
-    private static final int FILES_PER_ROUND = 2048;
 
     private record Posted(Draft draft, Rewrite job, Pace patience) {}
 
@@ -95,16 +96,23 @@ public final class TargetCompactor {
                 .flatMap(job -> job.job().inputs().stream())
                 .map(TargetFile::id)
                 .collect(Collectors.toSet());
+        long nowMicros = Math.max(
+                state.applied().head().commitTimeMicros(),
+                state.applied().head().freshAsOfMicros());
         rounds++;
         List<Rewrite> small = new ArrayList<>();
         for (TableState table : state.tables().values()) {
-            if (rounds % (1 + table.files().size() / FILES_PER_ROUND) == 0) {
-                for (Rewrite job : planner.plan(table, busy, committer.clockMillis())) {
-                    if (job.bytes() < bench.limits().settledBytes()) {
-                        small.add(job);
-                    } else if (posted.size() < MOST_POSTED) {
-                        post(job);
-                    }
+            int recent = bench.limits().recentFiles();
+            Collection<TargetFile> files = rounds % (1 + table.files().size() / recent) == 0
+                    ? table.files().values()
+                    : Lists.newArrayList(Iterables.limit(
+                                    table.files().descendingMap().values(), recent))
+                            .reversed();
+            for (Rewrite job : planner.plan(table.schema(), files, busy, nowMicros)) {
+                if (job.bytes() < bench.limits().settledBytes()) {
+                    small.add(job);
+                } else if (posted.size() < MOST_POSTED) {
+                    post(job);
                 }
             }
         }

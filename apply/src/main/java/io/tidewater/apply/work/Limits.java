@@ -38,6 +38,11 @@ public record Limits(
         return (long) fileBytes * fanIn;
     }
 
+    /** How many of a table's newest files every round looks at. The others are looked at the less often the more there are. */
+    public int recentFiles() {
+        return 2 * fanIn * fanIn * fanIn;
+    }
+
     /** A file at least this large is not rewritten merely to have fewer files. */
     public int settledBytes() {
         return fileBytes / 8;

@@ -41,6 +41,7 @@ public final class Ledger implements ObjectStore {
     private final Map<String, Long> releasedAt = new HashMap<>();
 
     private final List<MetalogEntry> batches = new ArrayList<>(List.of(MetalogEntry.EMPTY));
+    private final List<Long> epochs = new ArrayList<>(List.of(0L));
     private final LongSupplier nanos;
     private MirrorState state = MirrorState.EMPTY;
     private long digest;
@@ -81,10 +82,17 @@ public final class Ledger implements ObjectStore {
         Set<String> needed = new TreeSet<>(state.uses().keySet());
         batches.subList((int) state.compacted().batch() + 1, batches.size())
                 .forEach(batch -> needed.addAll(batch.objects()));
-        if (state.checkpoint().version() > 0) {
-            needed.add(state.checkpoint().object());
-        }
+        needed.addAll(state.checkpoint().objects());
         return needed;
+    }
+
+    /** A node may be behind, but the entry that it takes for the last must be in the true history. */
+    public void checkBelief(MirrorState believed) {
+        Promise.ONCE.require(
+                believed.version() < epochs.size() && epochs.get((int) believed.version()) == believed.epoch(),
+                "epoch %d believes that it wrote version %d",
+                believed.epoch(),
+                believed.version());
     }
 
     public void checkReleasedLog() {
@@ -164,6 +172,7 @@ public final class Ledger implements ObjectStore {
     }
 
     private void checkVersion(Entry entry) {
+        epochs.add(entry.epoch());
         MirrorState before = state;
         Set<String> neededBefore = needed();
         state = before.next(entry.epoch(), VersionEntry.decode(entry.payload()));

@@ -26,7 +26,7 @@ public record DataFile(
         KeyRange keys,
         List<ColumnStats> columns) {
     public DataFile {
-        columns = List.copyOf(columns);
+        columns = columns instanceof StoredStats ? columns : List.copyOf(columns);
     }
 
     /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */
@@ -61,7 +61,7 @@ public record DataFile(
         out.writeVarLong(rows);
         out.writeVarLong(groupBytes);
         keys.writeTo(out);
-        out.writeList(columns, column -> column.writeTo(out));
+        out.writeSized(StoredStats.encode(columns));
     }
 
     public static DataFile readFrom(ByteInput in, String object) {
@@ -74,6 +74,6 @@ public record DataFile(
                 in.readVarInt(),
                 in.readVarInt(),
                 KeyRange.readFrom(in),
-                in.readList(() -> ColumnStats.readFrom(in)));
+                new StoredStats(in.readSized()));
     }
 }

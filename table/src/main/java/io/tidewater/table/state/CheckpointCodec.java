@@ -25,8 +25,7 @@ public final class CheckpointCodec {
         out.writeVarLong(state.epoch());
         out.writeString(state.committer());
         out.writeVarLong(state.clockMillis());
-        out.writeVarLong(state.checkpoint().version());
-        out.writeString(state.checkpoint().object());
+        state.checkpoint().writeTo(out);
         out.writeVarLong(state.control().request());
         out.writeBoolean(state.paused());
         state.applied().writeTo(out);
@@ -43,12 +42,12 @@ public final class CheckpointCodec {
     }
 
     static MirrorState decode(Checkpoint checkpoint, byte[] bytes) {
-        ByteInput in = ByteInput.ofChecksummed("The checkpoint " + checkpoint.object(), bytes);
+        ByteInput in = ByteInput.ofChecksummed("The checkpoint " + checkpoint.prefix(), bytes);
         in.check(in.readVarLong() == checkpoint.version(), "it is of another version");
         long epoch = in.readVarLong();
         String committer = in.readString();
         long clockMillis = in.readVarLong();
-        Checkpoint previous = new Checkpoint(in.readVarLong(), in.readString());
+        Checkpoint previous = Checkpoint.readFrom(in);
         Control control = new Control(in.readVarLong(), in.readBoolean());
         Progress applied = Progress.readFrom(in);
         long nextFileId = in.readVarLong();

@@ -59,9 +59,8 @@ final class Fold {
                 unused.add(added.getKey());
             }
         }
-        boolean newCheckpoint = !entry.checkpoint().equals(before.checkpoint());
-        if (newCheckpoint && before.checkpoint().version() > 0) {
-            unused.add(before.checkpoint().object());
+        if (!entry.checkpoint().equals(before.checkpoint())) {
+            unused.addAll(before.checkpoint().objects());
         }
         long version = before.version() + 1;
         if (!unused.isEmpty()) {

@@ -1,25 +1,42 @@
 package io.tidewater.table.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.schema.Value;
 
 /**
  * Where the rows of a target file came from.
  *
  * @param run shared by files that were written together, whose key ranges follow one another
  * @param kind {@code INSERTS} if all came from such segments, whose key ranges tend to be tight
- * @param firstAppliedMillis when the oldest was applied, by the {@link MirrorState#clockMillis log's clock}
+ * @param firstCommitMicros with the last, bounds the times of their commits
  */
 public record Lineage(
         long run,
         Segment.Kind kind,
         long firstPosition,
         long lastPosition,
-        long firstAppliedMillis,
-        long lastAppliedMillis) {
+        long firstCommitMicros,
+        long lastCommitMicros) {
+    /** In no run yet. */
+    public static Lineage of(Segment segment) {
+        ColumnStats times = segment.stats(ChangeColumns.COMMIT_TIME);
+        return new Lineage(
+                0,
+                segment.kind(),
+                segment.firstPosition(),
+                segment.lastPosition(),
+                ((Value.OfLong) requireNonNull(times.min())).number(),
+                ((Value.OfLong) requireNonNull(times.max())).number());
+    }
+
     public Lineage inRun(long newRun) {
-        return new Lineage(newRun, kind, firstPosition, lastPosition, firstAppliedMillis, lastAppliedMillis);
+        return new Lineage(newRun, kind, firstPosition, lastPosition, firstCommitMicros, lastCommitMicros);
     }
 
     /** For the rows of both together. */
@@ -29,8 +46,8 @@ public record Lineage(
                 kind == other.kind ? kind : Segment.Kind.REWRITES,
                 Math.min(firstPosition, other.firstPosition),
                 Math.max(lastPosition, other.lastPosition),
-                Math.min(firstAppliedMillis, other.firstAppliedMillis),
-                Math.max(lastAppliedMillis, other.lastAppliedMillis));
+                Math.min(firstCommitMicros, other.firstCommitMicros),
+                Math.max(lastCommitMicros, other.lastCommitMicros));
     }
 
     void writeTo(ByteOutput out) {
@@ -38,8 +55,8 @@ public record Lineage(
         out.write(kind.ordinal());
         out.writeVarLong(firstPosition);
         out.writeVarLong(lastPosition - firstPosition);
-        out.writeVarLong(firstAppliedMillis);
-        out.writeVarLong(lastAppliedMillis - firstAppliedMillis);
+        out.writeVarLong(firstCommitMicros);
+        out.writeVarLong(lastCommitMicros - firstCommitMicros);
     }
 
     static Lineage readFrom(ByteInput in) {
@@ -47,7 +64,7 @@ public record Lineage(
         Segment.Kind kind = in.readChoice(Segment.Kind.values());
         long firstPosition = in.readVarLong();
         long lastPosition = firstPosition + in.readVarLong();
-        long firstApplied = in.readVarLong();
-        return new Lineage(run, kind, firstPosition, lastPosition, firstApplied, firstApplied + in.readVarLong());
+        long firstCommit = in.readVarLong();
+        return new Lineage(run, kind, firstPosition, lastPosition, firstCommit, firstCommit + in.readVarLong());
     }
 }

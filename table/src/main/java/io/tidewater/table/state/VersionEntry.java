@@ -35,8 +35,7 @@ public record VersionEntry(
         ByteOutput out = new ByteOutput();
         out.writeString(committer);
         out.writeVarLong(clockMillis);
-        out.writeVarLong(checkpoint.version());
-        out.writeString(checkpoint.object());
+        checkpoint.writeTo(out);
         applied.writeTo(out);
         out.writeList(changes, change -> ChangeCodec.write(out, change));
         return out.toByteArray();
@@ -47,7 +46,7 @@ public record VersionEntry(
         VersionEntry entry = new VersionEntry(
                 in.readString(),
                 in.readVarLong(),
-                new Checkpoint(in.readVarLong(), in.readString()),
+                Checkpoint.readFrom(in),
                 Progress.readFrom(in),
                 in.readList(() -> ChangeCodec.read(in)));
         in.check(in.remaining() == 0, "bytes follow its end");

@@ -1,5 +1,6 @@
 package io.tidewater.table.state;
 
+import com.google.common.primitives.Bytes;
 import io.tidewater.base.Environment;
 import io.tidewater.log.BelowFloorException;
 import io.tidewater.log.Chain;
@@ -99,7 +100,7 @@ public final class VersionReader {
             // Cleanup deletes a checkpoint only after a later entry has named another.
             Checkpoint wanted = VersionEntry.decode(head.get().payload()).checkpoint();
             if (missing.equals(Optional.of(wanted))) {
-                throw new MissingFileException(wanted.object());
+                throw new MissingFileException(wanted.prefix());
             }
             missing = Optional.of(wanted);
         }
@@ -109,11 +110,7 @@ public final class VersionReader {
     /** Empty if the entry's checkpoint is gone. */
     private Optional<Loaded> replayTo(Entry last) {
         Checkpoint checkpoint = VersionEntry.decode(last.payload()).checkpoint();
-        Optional<MirrorState> start = checkpoint.version() == 0
-                ? Optional.of(MirrorState.EMPTY)
-                : Retries.call(environment, () -> store.get(checkpoint.object()))
-                        .map(bytes -> CheckpointCodec.decode(checkpoint, bytes));
-        return start.map(state -> {
+        return read(checkpoint).map(state -> {
             Loaded replayed = new Loaded(state, Optional.empty());
             for (long next; (next = replayed.state().version() + 1) <= last.slot(); ) {
                 List<Entry> entries = chain.read(next, (int) Math.min(ENTRIES_AT_ONCE, last.slot() - next + 1));
@@ -124,5 +121,18 @@ public final class VersionReader {
             }
             return replayed;
         });
+    }
+
+    private Optional<MirrorState> read(Checkpoint checkpoint) {
+        if (checkpoint.version() == 0) {
+            return Optional.of(MirrorState.EMPTY);
+        }
+        List<Optional<byte[]>> parts =
+                environment.inParallel(checkpoint.objects(), key -> Retries.call(environment, () -> store.get(key)));
+        return parts.contains(Optional.empty())
+                ? Optional.empty()
+                : Optional.of(CheckpointCodec.decode(
+                        checkpoint,
+                        Bytes.concat(parts.stream().map(Optional::orElseThrow).toArray(byte[][]::new))));
     }
 }
