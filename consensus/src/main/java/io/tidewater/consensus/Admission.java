@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
     /** Terms in one era: more elections than a group will ever hold. */
-    private static final long ERA = 1 << 20;
+    static final long ERA = 1 << 20;
 
     private static final Duration VOUCH_TIMEOUT = Duration.ofSeconds(2);
 
@@ -43,6 +43,8 @@ final class Admission {
 
         /** Durably raises the member's term, so that Ratis itself refuses older leaders. */
         void raiseTerm(long term) throws IOException;
+
+        void fail(Throwable cause);
     }
 
     /** The group accepted a loss while this member was away. */
@@ -57,6 +59,8 @@ final class Admission {
     private final Local local;
     private volatile @Nullable Floor floor;
     private volatile List<String> silent;
+    /** The last era whose history this member is known to share. */
+    private volatile long joinedEra;
 
     Admission(GroupConfig config, PeerChannels peers, Local local) {
         this.config = config;
@@ -115,7 +119,7 @@ final class Admission {
                 .flatMap(leader -> await(peers.call(leader.getKey(), PeerRpc.VOUCH, new byte[0], VOUCH_TIMEOUT)))
                 .map(reply -> Json.parse(reply, Floor.class));
         if (vouched.isPresent()) {
-            requireSameHistory(vouched.get());
+            requireSameHistory(vouched.get().term());
         }
         return vouched;
     }
@@ -127,22 +131,37 @@ final class Admission {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         if (answers.size() == config.members().size()) {
-            var highest = new Floor(term, log);
-            requireSameHistory(highest);
-            return Optional.of(highest);
+            requireSameHistory(log.term());
+            return Optional.of(new Floor(term, log));
         }
         if (answers.size() >= config.majority() && answers.values().stream().anyMatch(PeerStatus::acceptsLoss)) {
             var highest = new Floor(Math.max(term, (log.term() / ERA + 1) * ERA), log);
-            requireSameHistory(highest);
+            requireSameHistory(log.term());
+            joinedEra = highest.term() / ERA; // This member's log was weighed with the others.
             return Optional.of(highest);
         }
         return Optional.empty();
     }
 
-    private void requireSameHistory(Floor learnt) throws SupersededException {
-        PeerStatus own = local.status();
-        if (learnt.log().term() / ERA > own.term() / ERA && !own.log().equals(LogPosition.EMPTY)) {
-            throw new SupersededException();
+    private void requireSameHistory(long leaderTerm) throws SupersededException {
+        long era = leaderTerm / ERA;
+        if (era > joinedEra) {
+            LogPosition own = local.status().log();
+            if (era > own.term() / ERA && !own.equals(LogPosition.EMPTY)) {
+                throw new SupersededException();
+            }
+            joinedEra = era;
+        }
+    }
+
+    /** A member that was only cut off, and never restarted, first hears of a new era from its leader. */
+    boolean mayFollow(long leaderTerm) {
+        try {
+            requireSameHistory(leaderTerm);
+            return true;
+        } catch (SupersededException e) {
+            local.fail(e);
+            return false;
         }
     }
 

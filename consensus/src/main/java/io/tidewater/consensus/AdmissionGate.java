@@ -1,5 +1,7 @@
 package io.tidewater.consensus;
 
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
@@ -29,10 +31,11 @@ record AdmissionGate(String peerService, Admission admission) implements ServerI
 
             @Override
             public void onMessage(Q message) {
-                if (message instanceof RequestVoteRequestProto vote && !admission.allows(vote)) {
+                if (!refused && !allows(message)) {
                     refused = true;
-                    refuse(call, "The candidate may lack committed entries");
-                } else {
+                    refuse(call, "The sender may lack entries that this member knows to be committed");
+                }
+                if (!refused) {
                     super.onMessage(message);
                 }
             }
@@ -43,6 +46,15 @@ record AdmissionGate(String peerService, Admission admission) implements ServerI
                     super.onHalfClose();
                 }
             }
+        };
+    }
+
+    private boolean allows(Object message) {
+        return switch (message) {
+            case RequestVoteRequestProto vote -> admission.allows(vote);
+            case AppendEntriesRequestProto append -> admission.mayFollow(append.getLeaderTerm());
+            case InstallSnapshotRequestProto install -> admission.mayFollow(install.getLeaderTerm());
+            default -> true;
         };
     }
 

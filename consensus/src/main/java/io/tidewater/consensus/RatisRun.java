@@ -40,6 +40,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     private static final Duration LEADERLESS_PATIENCE = Duration.ofSeconds(2);
 
+    private static final int PURGE_STEPS = 24;
+
     private final GroupConfig config;
     private final BooleanSupplier acceptsLoss;
     private final RaftGroupId group;
@@ -53,6 +55,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private long ledAt = System.nanoTime();
     private long latestLabel = -1;
     private long previousLabel = -1;
+    private long purgedThrough = -1;
 
     RatisRun(GroupConfig config, StateMachine machine, ClusterTls tls, PeerChannels peers, BooleanSupplier acceptsLoss)
             throws IOException {
@@ -88,15 +91,26 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         server.getServerRpc().addRaftPeers(RatisSettings.group(config).getPeers());
         server.start();
         RaftServer.Division started = server.getDivision(group);
+        requireNoHole(started.getRaftLog());
         division = started;
         adapter.attach(started);
+    }
+
+    /** A crash while Ratis swaps snapshots can leave none, beside a log whose start has been purged. */
+    private void requireNoHole(RaftLog log) throws DamagedSnapshotException {
+        long next = adapter.applied().index() + 1;
+        if (log.getStartIndex() > next) {
+            throw new DamagedSnapshotException(
+                    "The snapshot does not reach the log", new IOException("No entry " + next));
+        }
     }
 
     private RaftServer.Division division() {
         return Objects.requireNonNull(division, "The member is still starting");
     }
 
-    private void fail(Throwable cause) {
+    @Override
+    public void fail(Throwable cause) {
         failure.compareAndSet(null, cause);
     }
 
@@ -142,7 +156,13 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         if (latest != null && latest.getIndex() != latestLabel) {
             previousLabel = latestLabel;
             latestLabel = latest.getIndex();
-            var _ = division().getRaftLog().purge(previousLabel);
+        }
+        // Ratis deletes files on the thread that syncs entries, so a large purge would hold up commits.
+        if (purgedThrough < previousLabel) {
+            RaftLog log = division().getRaftLog();
+            long from = Math.max(purgedThrough, log.getStartIndex());
+            purgedThrough = Math.min(previousLabel, from + Math.ceilDiv(latestLabel - from, PURGE_STEPS));
+            var _ = log.purge(purgedThrough);
         }
     }
 

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Throwables;
 import io.tidewater.base.ClusterTls;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Listening;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,7 +64,7 @@ public final class Replica implements AutoCloseable {
         }
         replica.every(Duration.ofMillis(20), replica::supervise);
         replica.every(Duration.ofMillis(50), () -> replica.current().ifPresent(RatisRun::seekAdmission));
-        replica.every(Duration.ofMillis(200), replica::compactLog);
+        replica.every(Duration.ofMillis(40), replica::compactLog);
         var watch =
                 new PeerWatch(config, replica.peers, peer -> replica.current().ifPresent(run -> run.reconnect(peer)));
         replica.every(Duration.ofSeconds(1), watch::poll);
@@ -181,6 +182,7 @@ public final class Replica implements AutoCloseable {
             snapshotProblem = null;
         } catch (IOException | RuntimeException e) {
             snapshotProblem = "It cannot write a snapshot, so its log grows: " + reason(e);
+            Environment.SYSTEM.sleep(RESTART_PAUSE);
         }
     }
 

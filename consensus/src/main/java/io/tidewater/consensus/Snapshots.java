@@ -4,11 +4,15 @@ import io.tidewater.base.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -147,12 +151,27 @@ final class Snapshots implements StateMachineStorage {
         return new LogPosition(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
     }
 
-    private static void sync(Path tree) throws IOException {
-        try (Stream<Path> paths = Files.walk(tree)) {
-            for (Path path : paths.toList()) {
-                DurableFiles.sync(path);
+    /** Skips hard links to the last snapshot's files: each sync flushes the disk, which the log is waiting for. */
+    private void sync(Path tree) throws IOException {
+        Set<Object> synced = new HashSet<>();
+        SnapshotInfo last = latest;
+        for (FileInfo file : last == null ? List.<FileInfo>of() : last.getFiles()) {
+            if (Files.exists(file.getPath())) {
+                synced.add(identity(file.getPath()));
             }
         }
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path path : paths.toList()) {
+                if (!synced.contains(identity(path))) {
+                    DurableFiles.sync(path);
+                }
+            }
+        }
+    }
+
+    private static Object identity(Path file) throws IOException {
+        return Objects.requireNonNullElse(
+                Files.readAttributes(file, BasicFileAttributes.class).fileKey(), file);
     }
 
     private static List<Path> files(Path tree) throws IOException {

@@ -8,6 +8,7 @@ import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -152,6 +153,47 @@ class RecoveryTest {
             Files.writeString(group.files(1, "words").getFirst(), "damaged");
             group.startAll();
         }
+    }
+
+    @Test
+    void aMemberWhoseSnapshotVanishedDoesNotSkipThePurgedEntries() throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            long first = group.write(1);
+            until("the log's start is purged", () -> {
+                group.write(10);
+                return !group.canRead(0, first);
+            });
+            group.awaitAgreement();
+            group.stop(0);
+            TestNodes.wipe(group.files(0, "sm").getFirst());
+            group.start(0);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aMemberThatWasCutOffWhileALossWasAcceptedFollowsNoLeaderOfTheNewEra() {
+        List<Throwable> failures = new ArrayList<>();
+        var member = new Admission.Local() {
+            @Override
+            public PeerStatus status() {
+                return new PeerStatus(7, new LogPosition(7, 100), Floor.NONE, false, false);
+            }
+
+            @Override
+            public void raiseTerm(long term) {}
+
+            @Override
+            public void fail(Throwable cause) {
+                failures.add(cause);
+            }
+        };
+        Group group = new TestGroup(directory, 3, RARELY).group;
+        var admission = new Admission(new GroupConfig(group, group.members().getFirst(), false, 1, 1), null, member);
+        assertThat(admission.mayFollow(8)).isTrue();
+        assertThat(admission.mayFollow(Admission.ERA + 1)).isFalse();
+        assertThat(failures).singleElement().isInstanceOf(Admission.SupersededException.class);
     }
 
     @Test

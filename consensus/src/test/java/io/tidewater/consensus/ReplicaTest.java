@@ -120,7 +120,7 @@ class ReplicaTest {
                     until("a snapshot is taken", () -> group.hasSnapshotAfter(leader, applied - 80));
                 }
             }
-            until("the log's start is purged", () -> !canRead(group.replicas[leader], first));
+            until("the log's start is purged", () -> !group.canRead(leader, first));
             int wiped = group.after(leader, 1);
             group.stop(wiped);
             TestNodes.wipe(group.disk(wiped));
@@ -157,14 +157,6 @@ class ReplicaTest {
                         .isInstanceOf(IOException.class);
             }
             assertThat(group.machines[0].words()).isEmpty();
-        }
-    }
-
-    private static boolean canRead(Replica replica, long index) {
-        try {
-            return replica.read(index).isPresent();
-        } catch (IOException _) {
-            return false;
         }
     }
 

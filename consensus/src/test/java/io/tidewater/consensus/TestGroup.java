@@ -63,6 +63,14 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
+    boolean canRead(int member, long index) {
+        try {
+            return replicas[member].read(index).isPresent();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     void start(int... members) throws IOException {
         for (int member : members) {
             start(member, false);

@@ -5,8 +5,8 @@ import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Entry;
 import io.tidewater.consensus.Leadership;
 import io.tidewater.consensus.StateMachine;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link Namespace} on a voter, and while it leads, does the two chores that need a clock. */
@@ -42,15 +43,12 @@ public final class NamespaceMachine implements StateMachine {
 
     /** Reads to the end before parsing, because gzip's checksum comes last. */
     private static Snapshot read(Path directory) throws IOException {
-        byte[] json;
-        try (InputStream file = Files.newInputStream(directory.resolve(SNAPSHOT_FILE))) {
-            try (var input = new GZIPInputStream(file, BUFFER_BYTES)) {
-                json = input.readAllBytes();
-            } catch (IOException e) {
-                throw new DamagedSnapshotException("The namespace's snapshot is damaged", e);
-            }
+        Path file = directory.resolve(SNAPSHOT_FILE);
+        try (var input = new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+            return Json.parse(input.readAllBytes(), Snapshot.class);
+        } catch (ZipException | EOFException e) {
+            throw new DamagedSnapshotException(file + " is damaged", e);
         }
-        return Json.parse(json, Snapshot.class);
     }
 
     @Override
