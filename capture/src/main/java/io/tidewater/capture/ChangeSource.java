@@ -23,6 +23,9 @@ public interface ChangeSource {
     /** Whether a quorum, asked after this call began, still takes this node for the leader. Any thread may ask. */
     boolean stillLeads();
 
+    /** An entry is about to carry this cursor, so whatever it refers to must be stored now. Any thread may call it. */
+    default void publishing(SourceCursor cursor) {}
+
     /** The metalog holds everything up to the cursor, so the source may drop that log. Any thread may call it. */
     void published(SourceCursor cursor);
 

@@ -136,6 +136,7 @@ final class Publisher {
         List<TableSteps> tables = steps.entrySet().stream()
                 .map(table -> new TableSteps(table.getKey(), table.getValue()))
                 .toList();
+        source.publishing(newest.cursor());
         if (append(head, Optional.of(newest.cursor()), rows, schemaChanges, tables)) {
             quorumLost = false;
             schedule.published(head, rows, environment.nanoTime());

@@ -12,6 +12,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -25,6 +27,7 @@ final class CatalogStore {
 
     private final Environment environment;
     private final ObjectStore store;
+    private final NavigableMap<String, Catalog.Stored> staged = new ConcurrentSkipListMap<>();
     private final AtomicReference<String> swept = new AtomicReference<>("");
 
     CatalogStore(Environment environment, ObjectStore store) {
@@ -32,17 +35,29 @@ final class CatalogStore {
         this.store = store;
     }
 
-    /** Returns the key once the object exists. */
-    String save(long position, Catalog.Stored catalog) {
+    /** Returns the catalog's key. It is stored only if an entry comes to name it, so a run of DDL costs one object. */
+    String stage(long position, Catalog.Stored catalog) {
         String key = "%s%019d-%s".formatted(PREFIX, position, environment.newId());
+        staged.put(key, catalog);
+        return key;
+    }
+
+    /** Returns once the object exists. Any thread may call it. */
+    void ensureStored(String key) {
+        Catalog.Stored catalog = staged.get(key);
+        if (catalog != null) {
+            Retries.createUnique(environment, store, key, compressed(catalog));
+        }
+    }
+
+    private static byte[] compressed(Catalog.Stored catalog) {
         var bytes = new ByteArrayOutputStream();
         try (var out = new GZIPOutputStream(bytes)) {
             out.write(Json.bytes(catalog));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        Retries.createUnique(environment, store, key, bytes.toByteArray());
-        return key;
+        return bytes.toByteArray();
     }
 
     Catalog.Stored load(String key) {
@@ -57,6 +72,7 @@ final class CatalogStore {
 
     /** Deletes, in the background, what lies before a catalog that has been published. No later entry can name that. */
     void sweepBefore(String published) {
+        staged.headMap(published, true).clear();
         if (published.equals(swept.getAndSet(published))) {
             return;
         }

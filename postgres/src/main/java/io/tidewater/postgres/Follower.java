@@ -179,7 +179,7 @@ final class Follower implements AutoCloseable {
         stage = Stage.FOLLOWING;
         long position = end + start.positionShift();
         if (savedRevision != catalog.revision()) {
-            catalogKey = catalogs.save(position, catalog.stored());
+            catalogKey = catalogs.stage(position, catalog.stored());
             savedRevision = catalog.revision();
         }
         var bookmark = new Bookmark(

@@ -168,6 +168,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     }
 
     @Override
+    public void publishing(SourceCursor cursor) {
+        catalogs.ensureStored(Bookmark.of(cursor).catalog());
+    }
+
+    @Override
     public void published(SourceCursor cursor) {
         Bookmark bookmark = Bookmark.of(cursor);
         complete = bookmark.complete();

@@ -105,6 +105,16 @@ class RecoveryTest extends OnEachVersion {
     }
 
     @Test
+    void aLargeTransactionIsHandedOverHalfwayWithoutLossOrRepetition() {
+        rig.sql("CREATE TABLE history (id int, n int)");
+        rig.set("source.catch_up_backlog", "30MB");
+        rig.start();
+        rig.sql(
+                "INSERT INTO history SELECT i, 0 FROM generate_series(1, 300000) i; ALTER TABLE history ADD m int; INSERT INTO history VALUES (0, 1, 2)");
+        rig.assertDigestsMatch();
+    }
+
+    @Test
     void aLostSlotKeepsTheOldPositionUntilTheNewCopyIsWhole() throws Exception {
         rig.sql(WIDE_TABLE, "CREATE TABLE small AS SELECT 1 AS id");
         rig.start();

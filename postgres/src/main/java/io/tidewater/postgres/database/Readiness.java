@@ -53,6 +53,9 @@ public final class Readiness {
         require.accept(
                 "current_setting('server_version_num')::int >= " + MIN_VERSION,
                 "Upgrade it to PostgreSQL 15 or later.");
+        require.accept(
+                "current_setting('synchronous_standby_names') !~ '\\*'",
+                "Commits would wait for the mirror as for a standby. Name the standbys in synchronous_standby_names, without *.");
         require.accept("NOT pg_is_in_recovery()", "It is a standby. Give the primary's address.");
         require.accept(
                 "current_setting('wal_level') = 'logical'",

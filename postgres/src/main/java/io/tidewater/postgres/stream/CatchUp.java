@@ -66,7 +66,8 @@ final class CatchUp implements AutoCloseable {
         long reread = 0;
         while (true) {
             long end = Slot.endOfLog(control);
-            while (!idle.isEmpty() && end - next > stretchBytes / 16) {
+            // A transaction that the stream left unfinished is read however little log follows it.
+            while (!idle.isEmpty() && end - next > (queue.openMessages() > 0 ? 0 : stretchBytes / 16)) {
                 long share = Math.ceilDiv(end - next, idle.size());
                 long size =
                         Math.min(Math.clamp(share, stretchBytes / 4, Math.max(stretchBytes, 2 * reread)), end - next);

@@ -30,7 +30,7 @@ final class LiveStream {
                                 .formatted(LogSequenceNumber.valueOf(from).asString(), binary)));
     }
 
-    /** Returns between two transactions, once {@code hasFallenBehind}. It is asked about twice a second. */
+    /** Returns once {@code hasFallenBehind}, which is asked about twice a second. */
     void readInto(MessageQueue queue, BooleanSupplier hasFallenBehind) throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
         long askedNanos = System.nanoTime();
@@ -42,7 +42,7 @@ final class LiveStream {
             if (isDue(feedbackNanos) || (keepalive && message[message.length - 1] != 0)) {
                 sendFeedback();
             }
-            if (!keepalive && !queue.inTransaction() && isDue(askedNanos)) {
+            if (!keepalive && isDue(askedNanos)) {
                 askedNanos = System.nanoTime();
                 if (hasFallenBehind.getAsBoolean()) {
                     return;

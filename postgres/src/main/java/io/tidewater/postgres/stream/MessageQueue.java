@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries pgoutput messages from the thread that receives them to capture's, bounded in bytes. A transaction that comes
- * twice, where one way of reading the slot hands over to the next, is passed on once.
+ * Carries pgoutput messages from the thread that receives them to capture's, bounded in bytes. What comes twice,
+ * where one way of reading the slot hands over to the next, is passed on once.
  */
 public final class MessageQueue {
     private static final int RUN_BYTES = 256 << 10;
@@ -36,9 +36,14 @@ public final class MessageQueue {
     // Of the receiving thread.
     private List<byte[]> gathered = new ArrayList<>();
     private long gatheredBytes;
+    private int gatheredOffset;
     private long lastCommit;
-    private boolean inTransaction;
     private boolean repeated;
+
+    /** Of the open transaction: how many messages this reading has brought, and how many any has. */
+    private long received;
+
+    private long passed;
 
     MessageQueue(long from) {
         lastCommit = from;
@@ -61,29 +66,43 @@ public final class MessageQueue {
         }
     }
 
+    /** Decoding a transaction again gives the same messages, so a reading may end anywhere and the next start it over. */
     void add(byte[] message, int offset, Stalled stalled) throws InterruptedException, SQLException {
         byte type = message[offset];
         if (type == 'B') {
-            inTransaction = true;
             repeated = Buffer.longAt(message, offset + 1) < lastCommit;
-        } else if (type == 'C') {
-            inTransaction = false;
-            lastCommit = Math.max(lastCommit, Buffer.longAt(message, offset + 2 + Long.BYTES));
+            received = 0;
         }
-        // A relation's columns are sent only once, and later transactions rely on them.
-        if (!repeated || type == 'R') {
-            gathered.add(message);
-            gatheredBytes += message.length;
+        // Each reading sends a relation's columns where it first needs them, and only there.
+        boolean describes = type == 'R' || type == 'Y';
+        if (!describes && (repeated || ++received <= passed)) {
+            return;
+        }
+        if (offset != gatheredOffset) {
+            flush(stalled);
+            gatheredOffset = offset;
+        }
+        gathered.add(message);
+        gatheredBytes += message.length;
+        if (type == 'C') {
+            lastCommit = Buffer.longAt(message, offset + 2 + Long.BYTES);
+            passed = 0;
+        } else if (!describes) {
+            passed = received;
         }
         if (gatheredBytes >= RUN_BYTES || type == 'C') {
-            var run = new Run(gathered, offset, Math.clamp(gatheredBytes, 1, CAPACITY_BYTES));
-            while (!room.tryAcquire(run.weight(), STALL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-                stalled.keepAlive();
-            }
-            runs.add(run);
-            gathered = new ArrayList<>();
-            gatheredBytes = 0;
+            flush(stalled);
         }
+    }
+
+    private void flush(Stalled stalled) throws InterruptedException, SQLException {
+        var run = new Run(gathered, gatheredOffset, Math.clamp(gatheredBytes, 1, CAPACITY_BYTES));
+        while (!room.tryAcquire(run.weight(), STALL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+            stalled.keepAlive();
+        }
+        runs.add(run);
+        gathered = new ArrayList<>();
+        gatheredBytes = 0;
     }
 
     /** The end of the last commit that was added, or where reading began. */
@@ -91,8 +110,9 @@ public final class MessageQueue {
         return lastCommit;
     }
 
-    boolean inTransaction() {
-        return inTransaction;
+    /** How many messages of a transaction that has not ended were added. */
+    long openMessages() {
+        return passed;
     }
 
     void fail(RuntimeException cause) {

@@ -25,6 +25,9 @@ public final class SlotReader implements AutoCloseable {
     /** Ticks and keepalives never leave a live stream silent for this many seconds. */
     private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300");
 
+    /** What a message of an unfinished transaction is taken to stand for: itself, and a few that are still to come. */
+    private static final int LOG_BYTES_PER_MESSAGE = 1000;
+
     private final Links links;
     private final boolean binary;
     private final long catchUpBytes;
@@ -88,11 +91,14 @@ public final class SlotReader implements AutoCloseable {
     /** Changing over means reading again from the restart point, so it must promise to save more than that. */
     private boolean isFarBehind(Link control) {
         long backlog = Slot.endOfLog(control) - queue.lastCommit();
-        return backlog > catchUpBytes
+        // A large transaction wrote most of its log before the last commit, so only its messages show its size.
+        long unread = Math.max(backlog, queue.openMessages() * LOG_BYTES_PER_MESSAGE);
+        return unread > catchUpBytes
                 && lanes(control) > 0
-                && Slot.find(control)
-                        .filter(slot -> 4 * backlog > queue.lastCommit() - slot.restartPoint())
-                        .isPresent();
+                && (unread > backlog
+                        || Slot.find(control)
+                                .filter(slot -> 4 * backlog > queue.lastCommit() - slot.restartPoint())
+                                .isPresent());
     }
 
     /** One slot stays free for {@code verify}. */
@@ -110,9 +116,7 @@ public final class SlotReader implements AutoCloseable {
         try (var backlog = new CatchUp(control, binary, catchUpBytes)) {
             backlog.readInto(queue, Math.max(1, lanes(control)), links::connect, confirmed::get);
         } catch (DatabaseException e) {
-            if (queue.inTransaction()) {
-                throw e;
-            }
+
             maxLanes = 0;
             LOG.warn("Reading the backlog in bulk failed, so it is streamed instead. {}", e.getMessage());
         }

@@ -14,9 +14,9 @@ CREATE TABLE IF NOT EXISTS @mirror@.settings (
 );
 
 -- By number, so that renaming a column does not let it out.
-CREATE TABLE IF NOT EXISTS @mirror@.excluded_columns (relation oid, number smallint, PRIMARY KEY (relation, number));
+CREATE TABLE IF NOT EXISTS @mirror@.excluded_columns (relation regclass, number smallint, PRIMARY KEY (relation, number));
 
-CREATE TABLE IF NOT EXISTS @mirror@.former_identities (relation oid PRIMARY KEY, kind "char" NOT NULL, index oid);
+CREATE TABLE IF NOT EXISTS @mirror@.former_identities (relation regclass PRIMARY KEY, kind "char" NOT NULL, index regclass);
 
 DO $$ BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@') THEN
@@ -233,6 +233,9 @@ BEGIN
   ELSIF TG_EVENT = 'sql_drop' THEN
     PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', objid::bigint))
     FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table' AND NOT is_temporary;
+    named := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table');
+    DELETE FROM @mirror@.excluded_columns WHERE relation::oid = ANY (named);
+    DELETE FROM @mirror@.former_identities WHERE relation::oid = ANY (named);
     named := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table column');
   ELSE
     named := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass);
