@@ -13,7 +13,9 @@ with psycopg.connect(url) as connection:
     since = datetime.datetime(2026, 1, 1, tzinfo=datetime.timezone.utc)
     for binary in (False, True):
         cursor = connection.cursor(binary=binary)
-        cursor.execute("SELECT id, weight, ref, fragile FROM shipments WHERE id = ANY(%s) AND booked_at > %s", ([1, 9], since))
+        cursor.execute(
+            "SELECT id, weight, ref, fragile FROM shipments WHERE id = ANY(%s) AND booked_at > %s", ([1, 9], since)
+        )
         print(cursor.fetchall())
     with connection.cursor(name="scroll") as cursor:
         cursor.execute("SELECT id FROM shipments ORDER BY id")

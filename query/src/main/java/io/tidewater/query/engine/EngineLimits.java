@@ -25,17 +25,22 @@ public record EngineLimits(
         long unsentBytes,
         long resultCacheBytes) {
 
+    /** With less, a large sort fails instead of spilling. */
+    private static final long MEMORY_FOR_EACH_THREAD = 256 << 20;
+
     public static EngineLimits of(NodeContext context) {
         int cores = Runtime.getRuntime().availableProcessors();
         long heap = Runtime.getRuntime().maxMemory();
+        long memory = context.get(Settings.QUERY_MEMORY).orElse(Math.max(heap / 2, 512L << 20));
+        long threads = Math.min(cores / 4, memory / MEMORY_FOR_EACH_THREAD);
         return new EngineLimits(
                 // More than the cores, because some of them will be waiting for the store.
                 Math.max(8, 2 * cores),
                 context.get(Settings.QUERY_QUICK_TIME),
                 Math.toIntExact(context.get(Settings.QUERY_HEAVY_QUERIES)),
                 context.get(Settings.QUERY_HEAVY_TIME),
-                Math.clamp(context.get(Settings.QUERY_HEAVY_THREADS).orElse(cores / 4), 1, 1024),
-                context.get(Settings.QUERY_MEMORY).orElse(Math.max(heap / 2, 512L << 20)),
+                Math.clamp(context.get(Settings.QUERY_HEAVY_THREADS).orElse(threads), 1, 1024),
+                memory,
                 context.self().dataDir().resolve("spill"),
                 context.get(Settings.QUERY_SPILL),
                 heap / 4,

@@ -1,0 +1,39 @@
+# Keeping runaway queries away from dashboards
+
+200 people share a node, and DuckDB has one thread pool and one memory limit for each instance, with no priorities. In one
+instance, a cross join would take the threads and memory that a dashboard needs.
+
+## The design
+
+A query's cost cannot be known beforehand: `generate_series` scans nothing. But a query changes nothing, so until its first row
+has left it can be thrown away and started again. Each query therefore starts in the cheapest place, and is moved when it proves
+heavier: from an instance without worker threads, to a second instance with a fixed pool, to a place among the long queries.
+
+The quick limit is CPU time. By wall time, a cold cache or a busy machine would send every dashboard to the heavy lane at once.
+
+The first version (d46cf19) had no long stage. Six runaway queries then held the whole heavy lane, and a Superset chart over 5M rows,
+which is heavy although it takes 100 ms, would have waited behind them without end. Now it waits 5 s for each three that arrived just before it.
+
+## Measured
+
+Two query nodes on a shared 32-core machine (load average 80) each served 150 point and top-N queries a second for 15 s, with
+S3-like latency and no writes. One also had 20 runaway joins, distinct counts and percentiles. This was before the long stage.
+
+| | p50 | p99 | cores |
+|---|---|---|---|
+| No runaways | 62 ms | 113 ms | not measured |
+| 20 runaways, 6 of them running | 74 ms | 179 ms | 7.7 |
+
+With a 400 MB heap, 32 MB caches and 200 MB of query memory, a node sorted and sent 5.4M rows (636 MB of text) in 602 MB of resident memory.
+
+## What DuckDB's limits missed
+
+- **`max_temp_directory_size` is ignored among the start-up options.** Our test of it passed, but took 47 s: its query was endless,
+  and spilled far past its limit. The limit is now set with `SET`, and the test uses a query that would succeed without it.
+- **`memory_limit` does not count what percentiles collect.** A guard watches the process's memory outside the heap. It cannot tell
+  which query holds it, so it stops all of those in the heavy lane.
+- **Too many threads make a spilling sort fail.** The sort above got `53200` on 8 threads and passed on one. The pool now has at most
+  one thread for each 256 MB.
+
+One hole remains. A single expression over one chunk of huge strings allocates before anything can interrupt it. Only a limit on
+the process, such as a cgroup, bounds that.
