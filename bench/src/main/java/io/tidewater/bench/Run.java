@@ -98,6 +98,10 @@ public final class Run {
         return writers;
     }
 
+    public Analysts analysts() {
+        return analysts;
+    }
+
     public Timeline timeline() {
         return timeline;
     }

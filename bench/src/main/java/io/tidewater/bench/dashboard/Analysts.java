@@ -46,7 +46,8 @@ public final class Analysts {
             Stream.generate(Reservoir::new).limit(Question.PANELS).toList();
     private final AtomicLong highestPosition = new AtomicLong();
     private final Set<String> errorsShown = ConcurrentHashMap.newKeySet();
-    private final Threads threads;
+    private final List<Threads> threads = new ArrayList<>();
+    private int count;
     private volatile boolean stopped;
 
     public Analysts(
@@ -61,7 +62,14 @@ public final class Analysts {
         this.facts = facts;
         this.population = population;
         this.violations = violations;
-        threads = Threads.start("analyst", workload.analysts(), index -> new Analyst(index).refreshFrom(start));
+        growTo(workload.analysts(), start);
+    }
+
+    /** The new analysts connect now, and refresh from {@code start}. */
+    public void growTo(int total, long start) {
+        int first = count;
+        count = total;
+        threads.add(Threads.start("analyst", total - first, index -> new Analyst(first + index).refreshFrom(start)));
     }
 
     public List<Read> reads() {
@@ -78,7 +86,7 @@ public final class Analysts {
 
     public void stop() {
         stopped = true;
-        threads.join();
+        threads.forEach(Threads::join);
     }
 
     private final class Analyst {

@@ -62,7 +62,7 @@ public final class Figures {
         List<Sample> window = timeline.between(from, to);
         double sampledSeconds =
                 Math.max(1, window.getLast().time() - window.getFirst().time()) / (double) Micros.SECOND;
-        double sampledMillionRows = Math.max(1, rows) / 1e6 * sampledSeconds / seconds;
+        double sampledMillionRows = (rows == 0 ? Double.POSITIVE_INFINITY : rows / 1e6) * sampledSeconds / seconds;
         Map<String, Double> cores = Timeline.cpuSeconds(window);
         cores.replaceAll((_, cpu) -> rounded(cpu / sampledSeconds));
         return new Phase(
@@ -153,7 +153,7 @@ public final class Figures {
         return found >= 0 ? found : -found - 1;
     }
 
-    private static Spread waits(Stream<Read> reads) {
+    public static Spread waits(Stream<Read> reads) {
         return Spread.ofMicros(reads.mapToLong(read -> read.ended() - read.due()));
     }
 }

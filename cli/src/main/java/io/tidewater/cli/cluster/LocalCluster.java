@@ -114,11 +114,11 @@ public final class LocalCluster {
         return config;
     }
 
-    /** Starts the nodes that are down, and returns when all serve. */
+    /** Starts this machine's nodes that are down, and returns when all nodes serve. */
     public void up() {
         Set<String> running = processes.running().keySet();
         List<NodeSpec> down = config.nodes().stream()
-                .filter(node -> !running.contains(node.name()))
+                .filter(node -> !running.contains(node.name()) && Ports.isOnThisMachine(node))
                 .toList();
         down.forEach(Ports::requireFree);
         Map<NodeSpec, Process> launched = new LinkedHashMap<>();

@@ -41,6 +41,10 @@ final class Ports {
                 });
     }
 
+    static boolean isOnThisMachine(NodeSpec node) {
+        return isFree(node.host(), 0);
+    }
+
     private static boolean isFree(int port) {
         return isFree(LOOPBACK, port);
     }

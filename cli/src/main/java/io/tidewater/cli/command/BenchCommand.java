@@ -14,6 +14,7 @@ import io.tidewater.bench.scenario.Endurance;
 import io.tidewater.bench.scenario.GiantTransaction;
 import io.tidewater.bench.scenario.MainJob;
 import io.tidewater.bench.scenario.OneFailedNode;
+import io.tidewater.bench.scenario.Ramp;
 import io.tidewater.bench.scenario.RetentionBound;
 import io.tidewater.chaos.fault.Network;
 import io.tidewater.cli.cluster.BenchedCluster;
@@ -56,13 +57,14 @@ public final class BenchCommand implements Callable<Integer> {
         ENDURANCE,
         BOUND,
         FAILURE,
+        RAMP,
         ADHOC
     }
 
     @Parameters(
             arity = "0..1",
             paramLabel = "SCENARIO",
-            description = "main (the default), giant, backlog, drain, endurance, bound, failure or adhoc.")
+            description = "main (the default), giant, backlog, drain, endurance, bound, failure, ramp or adhoc.")
     Name name = Name.MAIN;
 
     @Option(names = "--rate", description = "Commits offered each second (default: 25000).")
@@ -164,6 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
             case DRAIN -> new Drain(Objects.requireNonNullElse(rows, 30_000_000L));
             case BOUND -> new RetentionBound(phase, 100 * Objects.requireNonNullElse(rows, 2_000_000L));
             case FAILURE -> new OneFailedNode(phase, failedRoles, faults());
+            case RAMP -> new Ramp(phase);
             case ADHOC -> new AdHoc();
         };
     }
