@@ -12,6 +12,7 @@ final class PreparedQuery {
     private final List<PgType> declaredTypes;
     private final List<PgType> parameterTypes;
     private final boolean readsOnlyNodeState;
+    private final QueryPlan firstPlan;
     private List<Field> fields;
 
     PreparedQuery(String statement, String query, List<PgType> declaredTypes, QueryPlan plan) {
@@ -26,6 +27,7 @@ final class PreparedQuery {
                 })
                 .toList();
         readsOnlyNodeState = plan.readsOnlyNodeState();
+        firstPlan = plan;
         fields = plan.fields();
     }
 
@@ -44,6 +46,10 @@ final class PreparedQuery {
 
     List<PgType> parameterTypes() {
         return parameterTypes;
+    }
+
+    boolean isBrief() {
+        return firstPlan.isBrief();
     }
 
     boolean readsOnlyNodeState() {

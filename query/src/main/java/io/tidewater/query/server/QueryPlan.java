@@ -15,6 +15,7 @@ import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.Namespace;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.filter.SemiJoin;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,8 @@ final class QueryPlan {
     /** Tables about nodes rather than about data, which are needed most when no read is possible. */
     private static final Set<String> NODE_STATE = Set.of("status", "nodes", "pg_stat_activity");
 
+    private static final long BRIEF_NANOS = Duration.ofMillis(250).toNanos();
+
     private final Namespace namespace;
     private final Translation translation;
     private final List<Field> fields;
@@ -32,6 +35,8 @@ final class QueryPlan {
     private final List<Integer> mirroredScans = new ArrayList<>();
 
     private final List<Mirrored> mirrored = new ArrayList<>();
+
+    private volatile boolean brief;
 
     QueryPlan(Namespace namespace, Translation translation) {
         this.namespace = namespace;
@@ -79,6 +84,15 @@ final class QueryPlan {
         return !translation.isVolatile()
                 && mirrored.size() == translation.scans().size()
                 && mirrored.stream().noneMatch(Mirrored::feed);
+    }
+
+    /** Whether running it twice costs little and changes nothing, going by its last run in any session. */
+    boolean isBrief() {
+        return brief;
+    }
+
+    void noteRun(long nanos) {
+        brief = nanos < BRIEF_NANOS && isRepeatable();
     }
 
     /** The error for a table that the grants do not cover. */

@@ -99,11 +99,14 @@ final class QueryRunner implements AutoCloseable {
                     .orElse(List.of());
             QueryPlan plan = plan(tables, query.query(), query.declaredTypes());
             var scope = new StatementScope(shared, client, authorize(plan), plan.namespace(), snapshot, reads);
-            return action.apply(
+            long workNanos = environment.nanoTime();
+            T result = action.apply(
                     new BoundQuery(plan, scope, scope.execution(parameters, transactionStart, start), running));
+            plan.noteRun(environment.nanoTime() - workNanos);
+            return result;
         };
         try {
-            T result = query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard);
+            T result = query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief());
             shared.times().answered(startNanos);
             return result;
         } catch (RuntimeException e) {

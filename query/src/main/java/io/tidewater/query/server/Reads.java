@@ -79,22 +79,23 @@ final class Reads {
     Snapshot probe() {
         return pinned != null
                 ? pinned.snapshot()
-                : attempt(Function.identity(), _ -> {}).snapshot();
+                : attempt(Function.identity(), _ -> {}, false).snapshot();
     }
 
     /**
      * Runs {@code work} at the statement's position, while the head check is still under way.
      *
      * @param discard releases a result that turns out to be at no valid position
+     * @param early whether the work may start on a guessed position, and so often run twice
      */
-    <T> T read(Function<Snapshot, T> work, Consumer<T> discard) {
+    <T> T read(Function<Snapshot, T> work, Consumer<T> discard, boolean early) {
         if (pinned != null) {
             checkStillValid(pinned);
             report(pinned.snapshot().position());
             return work.apply(pinned.snapshot());
         }
         long began = environment.nanoTime();
-        Outcome<T> outcome = attempt(work, discard);
+        Outcome<T> outcome = attempt(work, discard, early);
         lastPosition = outcome.snapshot().position();
         if (repeatable) {
             pinned = new Pinned(outcome.snapshot(), began);
@@ -118,10 +119,10 @@ final class Reads {
     }
 
     /** Even an error can tell of the data, so it too waits for the check. */
-    private <T> Outcome<T> attempt(Function<Snapshot, T> work, Consumer<T> discard) {
+    private <T> Outcome<T> attempt(Function<Snapshot, T> work, Consumer<T> discard, boolean early) {
         try {
+            Read read = early ? mirror.beginEarly(database, options()) : mirror.begin(database, options());
             while (true) {
-                Read read = mirror.begin(database, options());
                 T value = null;
                 RuntimeException failure = null;
                 try {
@@ -142,6 +143,7 @@ final class Reads {
                     return new Outcome<>(read.snapshot(), value, failure);
                 }
                 client.checkCancelled();
+                read = read.successor().orElseGet(() -> mirror.begin(database, options()));
             }
         } catch (ReadException e) {
             throw Failures.of(e);

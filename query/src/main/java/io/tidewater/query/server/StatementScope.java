@@ -58,7 +58,7 @@ final class StatementScope {
 
     Snapshot snapshot() {
         if (snapshot == null) {
-            snapshot = reads.read(Function.identity(), _ -> {});
+            snapshot = reads.read(Function.identity(), _ -> {}, false);
         }
         return snapshot;
     }

@@ -132,9 +132,13 @@ final class Follower {
         return current().map(now -> now.preparation.warmBatches()).orElse(false);
     }
 
+    boolean hasOldVersion(Timeline timeline) {
+        return timeline.versionAge().compareTo(retention.dividedBy(2)) > 0;
+    }
+
     /** After a long pause, the files of the version that {@code live} stands on may be gone, so a read cannot wait for warming. */
     void leaveOldVersion(Timeline timeline, Patience patience) {
-        if (timeline.versionAge().compareTo(retention.dividedBy(2)) > 0) {
+        if (hasOldVersion(timeline)) {
             long foundNanos = environment.nanoTime();
             newestVersion(timeline, patience).ifPresent(version -> timeline.adopt(version, foundNanos));
         }

@@ -15,6 +15,14 @@ public interface Mirror {
     Read begin(Database database, ReadOptions options);
 
     /**
+     * Like {@link #begin}, but may guess the position and return at once. Under traffic about one guess in seven is
+     * wrong, so this is for queries that are short and have no effects.
+     */
+    default Read beginEarly(Database database, ReadOptions options) {
+        return begin(database, options);
+    }
+
+    /**
      * The newest snapshot that this node has, at once and with no head check, or nothing while it starts. It is for
      * describing statements and for status, not for answers.
      */

@@ -88,6 +88,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     }
 
     @Override
+    public Read beginEarly(Database database, ReadOptions options) {
+        return reads.beginEarly(database, options);
+    }
+
+    @Override
     public Optional<Snapshot> latest(Database database) {
         return follower.confirmed(database).map(Snapshot.class::cast);
     }

@@ -3,6 +3,7 @@ package io.tidewater.query.snapshot;
 import io.tidewater.base.Environment;
 import io.tidewater.query.scan.ReadException;
 import io.tidewater.query.scan.ReadException.Reason;
+import io.tidewater.query.snapshot.EarlyRead.Located;
 import io.tidewater.query.snapshot.HeadCheck.Finding;
 import io.tidewater.query.snapshot.HeadCheck.NoAnswerException;
 import io.tidewater.query.snapshot.HeadCheck.Patience;
@@ -38,7 +39,7 @@ final class Reads {
 
     Read begin(Database database, ReadOptions options) {
         if (!options.whenCutOff()) {
-            return checked(database, options, LIMIT);
+            return locate(database, options, LIMIT).read();
         }
         boolean mayAnswer = follower.timeline()
                 .filter(timeline ->
@@ -46,7 +47,7 @@ final class Reads {
                 .isPresent();
         try {
             if (mayAnswer) {
-                Read read = checked(database, options, LIMIT_WHEN_CUT_OFF);
+                Read read = locate(database, options, LIMIT_WHEN_CUT_OFF).read();
                 if (read.confirm()) {
                     return read;
                 }
@@ -57,6 +58,23 @@ final class Reads {
             }
         }
         return unchecked(database, options);
+    }
+
+    Read beginEarly(Database database, ReadOptions options) {
+        Timeline timeline = follower.timeline().orElse(null);
+        if (timeline == null
+                || options.whenCutOff()
+                || options.maxStaleness() != null
+                || timeline.snapshot(database).position() < options.minPosition()
+                || follower.hasOldVersion(timeline)) {
+            return begin(database, options);
+        }
+        return EarlyRead.start(
+                timeline,
+                admit(timeline.snapshot(database), options),
+                () -> locate(database, ReadOptions.DEFAULT, LIMIT),
+                environment,
+                options.cancellation());
     }
 
     /** How long ago the source was last known to hold nothing beyond the snapshot. */
@@ -70,7 +88,7 @@ final class Reads {
         return Duration.between(freshAsOf, environment.now());
     }
 
-    private Read checked(Database database, ReadOptions options, Duration limit) {
+    private Located locate(Database database, ReadOptions options, Duration limit) {
         var patience = new Patience(settings.checkInterval(), limit, options.cancellation());
         while (true) {
             Timeline timeline = awaitTimeline(patience);
@@ -91,8 +109,15 @@ final class Reads {
             MirrorSnapshot snapshot = timeline.snapshot(database);
             if (timeline.lostBecause().isEmpty()) {
                 Snapshot admitted = admit(snapshot, options);
-                return new CheckedRead(
-                        database, snapshot, admitted, check, check.startConfirming(finding, patience), patience);
+                return new Located(
+                        timeline,
+                        new CheckedRead(
+                                database,
+                                snapshot,
+                                admitted,
+                                check,
+                                check.startConfirming(finding, patience),
+                                patience));
             }
         }
     }
@@ -117,7 +142,16 @@ final class Reads {
                     "the data is %.1f s old, and tidewater.max_staleness allows %.1f s"
                             .formatted(staleness(snapshot).toMillis() / 1e3, allowed.toMillis() / 1e3));
         }
-        return new ExpiringSnapshot(snapshot, environment, environment.nanoTime(), settings.retention());
+        // The read ends with the retention whether or not it would have met a missing file.
+        long startNanos = environment.nanoTime();
+        return new GuardedSnapshot(snapshot, () -> {
+            if (environment.nanoTime() - startNanos > settings.retention().toNanos()) {
+                throw new ReadException(
+                        Reason.EXPIRED,
+                        "snapshot too old: this read has lasted longer than tables.retention (%d s)"
+                                .formatted(settings.retention().toSeconds()));
+            }
+        });
     }
 
     private Timeline awaitTimeline(Patience patience) {

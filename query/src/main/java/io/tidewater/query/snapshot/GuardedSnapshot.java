@@ -1,19 +1,15 @@
 package io.tidewater.query.snapshot;
 
-import io.tidewater.base.Environment;
 import io.tidewater.query.scan.Cancellation;
-import io.tidewater.query.scan.ReadException;
 import io.tidewater.query.scan.Scan;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.table.schema.TableSchema;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** Ends a read that outlasts the retention of replaced files, whether or not it would have met a missing one. */
-record ExpiringSnapshot(Snapshot snapshot, Environment environment, long startNanos, Duration retention)
-        implements Snapshot {
+/** A snapshot whose scans stop once the guard throws. */
+record GuardedSnapshot(Snapshot snapshot, Cancellation guard) implements Snapshot {
     @Override
     public long position() {
         return snapshot.position();
@@ -38,12 +34,7 @@ record ExpiringSnapshot(Snapshot snapshot, Environment environment, long startNa
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
         return snapshot.scan(requests, () -> {
             cancellation.check();
-            if (environment.nanoTime() - startNanos > retention.toNanos()) {
-                throw new ReadException(
-                        ReadException.Reason.EXPIRED,
-                        "snapshot too old: this read has lasted longer than tables.retention (%d s)"
-                                .formatted(retention.toSeconds()));
-            }
+            guard.check();
         });
     }
 }

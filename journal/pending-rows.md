@@ -1,0 +1,42 @@
+# Pending rows, masks and indexes on a query node
+
+## The problem
+
+A live view is the target table united with its pending changes, at a position that moves four times a second. At Kestrel's peak each move brings 150,000 rows, a third of which replace older ones,
+anywhere in the table. Queries must stay fast with 30M rows pending, and memory must stay bounded with 735M.
+
+The design's prototypes (†, 100M applied and 30M pending rows on 12 cores) had ruled out deduplicating in each query (306 ms for a point query†) and an anti-join (126 ms†).
+They favoured masks over sealed DuckDB segments (5 to 18 ms†), but with static masks, and each batch cost 48 ms† to append. They left the key index and per-snapshot masks unmeasured.
+
+## The choice
+
+**Pending rows have no layout of their own.** A node reads the segments that capture and compaction wrote, exactly as it reads target files. Both are sorted by key, so there is no key index to build,
+to bound or to rebuild on a cold node. What is cached belongs to the file, and apply adopts those very files, so a file stays warm when it moves from pending to applied.
+
+| tier | holds | bound |
+|---|---|---|
+| Disk | Blocks of 1 MiB of stored files, with checksums kept in memory | `query.disk_cache` |
+| Memory | For each row group: decoded columns, indexes, keys and masks, each evicted alone | `query.memory_cache` |
+
+A decoded long takes as many whole bytes as its row group's range needs, and a string is a dictionary code packed the same way. That is a few primitive arrays for 16,384 values, so the collector has little to trace.
+
+**A mask is a function of the row group and the batch alone.** However compaction and apply arrange the changes, the same rows are hidden at the same position. So each row group keeps its last few masks,
+and a snapshot brings the nearest one forward by intersecting sorted keys with the REWRITES segments since. Making a snapshot costs nothing, a new version invalidates nothing, and a row group that no query touches is never masked.
+Filters run first, and only a group in which something passed needs its mask. That cannot revive a replaced row, because masks are made from keys and never see a filter.
+
+**Warming is the same code, run early.** Each table notes which columns, indexes and masks its broad scans needed, and how far back in its history they reached. A background thread prepares new batches while `serve_through` trails the head,
+and a new version before `live` switches to it. It has a time limit and a budget, and no answer depends on it.
+
+**Scans use general techniques only:** statistics of a tree of files, of row groups and of zones of 1,024 rows; binary search where a column is sorted; conditions decided once for each dictionary entry; a hash index on a column of a row group
+after its fourth equality scan; top-N as a filter that tightens; the join values of the smaller side as a filter on the other; and an end to a look-up by key once every key is found, newest files first.
+
+## What we measured
+
+RESULTS
+
+## What we did not build
+
+- **An index of pending keys,** as the design proposed. It costs memory and work for every changed row, read or not, and at 735M rows needs tiers of its own. Sorted files answer the same question for the row groups in use.
+- **Caffeine for the caches.** Its frequency filter turns away new entries, and the newest files are the hottest; and it is not deterministic, which the simulation needs. Second-chance eviction over slots that live in the row groups also spares a hash look-up for each column.
+- **Cached filter results for each segment.** Dashboards draw their parameters anew and their windows move, so a pair of segment and value recurs only a few times. The index serves every value.
+- **A disk cache that survives a restart.** It would need checksums and names on disk, to save a few seconds.
