@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * sends a laggard the snapshot and then all entries after the label, so the laggard ends up with the held log too.
  */
 final class Snapshots implements StateMachineStorage {
+    private static final int PAUSE_NANOS_PER_FREED_BYTE = 2;
     private static final int MARKS_PER_SNAPSHOT = 16;
 
     /** A position that could become a label, and the bytes of log applied through it. */
@@ -141,9 +143,19 @@ final class Snapshots implements StateMachineStorage {
         latest = new FileListSnapshotInfo(files, label.term(), label.index());
         for (Path other : children(directory)) {
             if (!other.equals(snapshot)) {
-                FileUtils.deleteFully(other);
+                deleteGradually(other);
             }
         }
+    }
+
+    /** Freeing a gigabyte at once keeps some disks busy for a tenth of a second, which the log would wait for. */
+    private static void deleteGradually(Path snapshot) throws IOException {
+        for (Path file : files(snapshot)) {
+            long freed = Files.getAttribute(file, "unix:nlink").equals(1) ? Files.size(file) : 0;
+            Files.delete(file);
+            LockSupport.parkNanos(freed * PAUSE_NANOS_PER_FREED_BYTE);
+        }
+        FileUtils.deleteFully(snapshot);
     }
 
     private static LogPosition label(Path snapshot) {

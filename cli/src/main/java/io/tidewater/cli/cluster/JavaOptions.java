@@ -27,8 +27,7 @@ public final class JavaOptions {
             "-XX:G1HeapRegionSize=8m",
             "-XX:MinHeapFreeRatio=80",
             "-XX:MaxHeapFreeRatio=95",
-            // RocksDB frees memory on many threads, which malloc would otherwise keep.
-            "-XX:TrimNativeHeapInterval=5000",
+            "-XX:+UseTransparentHugePages",
             // With a carrier for each core of a large machine, most are idle, and waking them costs more than the work.
             "-Djdk.virtualThreadScheduler.parallelism="
                     + Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12));

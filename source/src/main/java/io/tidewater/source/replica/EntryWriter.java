@@ -1,5 +1,6 @@
 package io.tidewater.source.replica;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.ChangeCodec;
 import io.tidewater.source.commitlog.LogRecord;
@@ -8,10 +9,10 @@ import io.tidewater.source.storage.RowBatch.Span;
 import io.tidewater.source.storage.RowStore;
 import io.tidewater.table.row.Operation;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 
 /** Writes the rows of a log entry, its blocks side by side. */
 final class EntryWriter implements AutoCloseable {
@@ -20,15 +21,23 @@ final class EntryWriter implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8),
             Thread.ofPlatform().daemon().name("source-apply-", 0).factory());
 
+    /** The caller takes blocks too, so it never waits for a helper that has not been given a core yet. */
     void write(List<Block> blocks, RowStore store) {
-        CompletableFuture<?>[] others = blocks.stream()
-                .skip(1)
-                .map(block -> CompletableFuture.runAsync(() -> write(block, store), helpers))
-                .toArray(CompletableFuture<?>[]::new);
-        try {
-            blocks.stream().limit(1).forEach(block -> write(block, store));
-        } finally {
-            join(CompletableFuture.allOf(others));
+        List<FutureTask<?>> tasks = blocks.stream()
+                .<FutureTask<?>>map(block -> new FutureTask<>(() -> write(block, store), null))
+                .toList();
+        tasks.reversed().stream().limit(Math.max(0, tasks.size() - 1)).forEach(helpers::execute);
+        tasks.forEach(FutureTask::run);
+        Throwable failure = null;
+        for (FutureTask<?> task : tasks) {
+            try {
+                Uninterruptibles.getUninterruptibly(task);
+            } catch (ExecutionException e) {
+                failure = e.getCause();
+            }
+        }
+        if (failure != null) {
+            throw failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure);
         }
     }
 
@@ -45,14 +54,6 @@ final class EntryWriter implements AutoCloseable {
             }
         }));
         store.write(batch);
-    }
-
-    private static void join(CompletableFuture<?> work) {
-        try {
-            work.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     @Override

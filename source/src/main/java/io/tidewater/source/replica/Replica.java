@@ -15,8 +15,8 @@ import io.tidewater.source.storage.Sweeper.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
@@ -34,7 +34,9 @@ public final class Replica implements AutoCloseable {
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
 
     private final ReentrantLock writeLock = new ReentrantLock(true);
-    private final Condition advanced = writeLock.newCondition();
+    /** Has a permit when an entry was applied since capture last looked. Capture never takes the lock that commits need. */
+    private final Semaphore advanced = new Semaphore(0);
+
     private final EntryWriter writer = new EntryWriter();
     private final RowStore store;
     private final Sweeper sweeper;
@@ -94,7 +96,9 @@ public final class Replica implements AutoCloseable {
             View previous = view;
             view = new View(after, store.snapshot(), sweeper.rolledBack());
             previous.close();
-            advanced.signalAll();
+            if (advanced.availablePermits() == 0) {
+                advanced.release();
+            }
             return before.head().position();
         } finally {
             writeLock.unlock();
@@ -122,15 +126,10 @@ public final class Replica implements AutoCloseable {
 
     /** Waits until an entry after the given one has been applied, or the patience has run out. */
     public void awaitEntryAfter(long index, Duration patience) throws InterruptedException {
-        if (state().index() > index || !writeLock.tryLock(patience.toNanos(), TimeUnit.NANOSECONDS)) {
-            return;
-        }
-        try {
-            for (long left = patience.toNanos(); left > 0 && state().index() <= index; ) {
-                left = advanced.awaitNanos(left);
-            }
-        } finally {
-            writeLock.unlock();
+        long deadline = System.nanoTime() + patience.toNanos();
+        boolean woken = true;
+        while (woken && state().index() <= index) {
+            woken = advanced.tryAcquire(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 

@@ -12,6 +12,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -21,6 +22,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -67,7 +69,7 @@ public final class RowStore implements AutoCloseable {
     }
 
     /** Native memory is sized by the heap, so that one setting scales the node. */
-    private Options options() {
+    private Options options() throws RocksDBException {
         long heap = Runtime.getRuntime().maxMemory();
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
                 .setBlockCache(owned(new LRUCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB), 4)))
@@ -93,11 +95,20 @@ public final class RowStore implements AutoCloseable {
                 .setMaxBytesForLevelBase(512 * MIB)
                 .setTargetFileSizeBase(32 * MIB)
                 .setMaxBackgroundJobs(8)
-                .setBytesPerSync(4 * MIB)
+                .setBytesPerSync(MIB)
+                .setSstFileManager(pacedDeletes())
                 .setAvoidFlushDuringShutdown(true)
                 .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
                 .setMaxLogFileSize(8 * MIB)
                 .setKeepLogFileNum(2);
+    }
+
+    /** Deleting a compaction's inputs at once keeps some disks busy for longer than a commit may take. */
+    private SstFileManager pacedDeletes() throws RocksDBException {
+        SstFileManager files = owned(new SstFileManager(Env.getDefault()));
+        files.setDeleteRateBytesPerSecond(400 * MIB);
+        files.setMaxTrashDBRatio(2);
+        return files;
     }
 
     private <T extends RocksObject> T owned(T resource) {

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupCommit {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
-    /** One entry is synced while the one before it is applied. Meanwhile the next one fills. */
-    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+    /** An entry passes through several threads, and on a busy machine each may have to wait for a core. */
+    private static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
     private static final int BLOCK_BYTES = 96 << 10;
     private static final int ENTRY_BYTES = 8 << 20;
