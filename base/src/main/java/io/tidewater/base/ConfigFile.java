@@ -33,6 +33,9 @@ public final class ConfigFile {
     private static final Pattern NODE_NAME = Pattern.compile("[a-zA-Z0-9][a-zA-Z0-9_-]*");
     private static final Pattern NODE_LINE = Pattern.compile("(\\w+)\\s+(\\S+):(\\d{1,5})\\s+(.+)");
 
+    /** Either would otherwise become part of a folder's name or a password. */
+    private static final Pattern QUOTED_OR_COMMENTED = Pattern.compile("\"[^\"]*\"|'[^']*'|.*\\s#.*");
+
     private ConfigFile() {}
 
     public static ClusterConfig read(Path file) {
@@ -89,6 +92,10 @@ public final class ConfigFile {
             List<String> pair = Splitter.on('=').limit(2).trimResults().splitToList(line);
             if (pair.size() < 2) {
                 throw new UserError("%s, line %d: expected 'key = value'.".formatted(file, number));
+            }
+            if (QUOTED_OR_COMMENTED.matcher(pair.get(1)).matches()) {
+                throw new UserError("%s, line %d: write the value without quotes, and a comment on a line of its own."
+                        .formatted(file, number));
             }
             if (entries.put(pair.get(0), pair.get(1)) != null) {
                 throw new UserError("%s, line %d: %s is set twice.".formatted(file, number, pair.get(0)));
