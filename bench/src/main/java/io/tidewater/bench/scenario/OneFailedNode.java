@@ -46,7 +46,8 @@ public record OneFailedNode(Duration phase, List<Role> roles, List<Fault> faults
                     String victim = group.stream()
                             .filter(NodeStatus::leader)
                             .findFirst()
-                            .orElse(group.getFirst())
+                            // In turn, since the last victim's clients have all moved to the next node.
+                            .orElse(group.get(faults.indexOf(fault) % group.size()))
                             .name();
                     run.phase(role + " " + fault.name().toLowerCase(Locale.ROOT), () -> fail(cluster, victim, fault));
                 }
