@@ -61,7 +61,7 @@ class ConfigFileTest {
             apply.intervall = 1s          | Did you mean
             apply.interval = 3s           | is set twice
             tables.retention = soon       | 'soon' is not a duration
-            tables.retention = 1m # short | a comment on a line of its own
+            'tables.retention = 1m # short' | a comment on a line of its own
             tables.retention = "1m"       | without quotes
             tables.retention = 0s         | more than zero
             source.max_backlog = 99999999999TB | is not a size
