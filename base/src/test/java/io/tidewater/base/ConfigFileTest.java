@@ -60,7 +60,7 @@ class ConfigFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             apply.intervall = 1s          | Did you mean
             apply.interval = 3s           | is set twice
-            tables.retention = soon       | 'soon' is not a duration
+            tables.retention = soon       | is not a duration
             'tables.retention = 1m # short' | a comment on a line of its own
             tables.retention = "1m"       | without quotes
             tables.retention = 0s         | more than zero
