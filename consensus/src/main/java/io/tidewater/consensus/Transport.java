@@ -52,7 +52,7 @@ public final class Transport implements RpcType {
             this.listener = listener;
         }
 
-        /** Ratis never resends what a follower once acknowledged. A new sender starts without that memory. */
+        /** Ratis keeps what a follower once acknowledged, and falls back to it after each error. A new sender forgets it. */
         @Override
         protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
             if (replyNextIndex <= getFollower().getMatchIndex() && isRunning() && !replaced.getAndSet(true)) {

@@ -4,6 +4,7 @@ import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.Role;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,7 +68,7 @@ class RecoveryTest {
     }
 
     @Test
-    void aMemberThatLostAcknowledgedEntriesCatchesUpInTheSameTerm() throws IOException {
+    void aMemberThatLostAcknowledgedEntriesCatchesUpAndCountsAgain() throws IOException {
         try (var group = new TestGroup(directory, 3, RARELY)) {
             group.startAll();
             group.write(50);
@@ -242,6 +243,31 @@ class RecoveryTest {
                 }
                 group.startAll();
             }
+        }
+    }
+
+    @Test
+    void aMemberIsReplacedAtAnotherAddress() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(10);
+            group.awaitAgreement();
+            group.stop(0);
+            var members = new ArrayList<>(group.group.members());
+            members.set(
+                    0,
+                    TestNodes.onLoopback(Role.STORE, 1, directory.resolve("new"))
+                            .getFirst());
+            group.group = new Group(group.group.cluster(), members);
+            group.start(0);
+            for (int member = 1; member < 3; member++) {
+                group.stop(member);
+                group.start(member);
+            }
+            group.awaitAgreement();
+            group.stop(1);
+            group.write(1);
+            group.awaitAgreement();
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,35 @@ class ReplicaTest {
             Leadership leadership = group.leadership();
             group.stop(group.after(leader, 1), group.after(leader, 2));
             assertThatThrownBy(() -> leadership.confirm().join()).hasCauseInstanceOf(NotLeaderException.class);
+        }
+    }
+
+    /** A deposed leader that has not noticed is one whose peers know a later term, or may have forgotten one. */
+    @Test
+    void onlyAdmittedPeersThatKnowNoLaterTermConfirmALeader() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY);
+                var peers = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
+            var first = new GroupConfig(group.group, group.group.members().getFirst(), false, 1, 1);
+            LongPredicate confirms = term -> new QuorumCheck(first, peers, term)
+                    .request()
+                    .handle((_, failure) -> failure == null)
+                    .join();
+            group.start(1, 2);
+            until(
+                    "both answer",
+                    () -> first.others().stream()
+                            .allMatch(peer -> peers.status(peer)
+                                    .handle((_, failure) -> failure == null)
+                                    .join()));
+            assertThat(confirms.test(Long.MAX_VALUE)).isFalse();
+
+            group.start(0);
+            group.awaitAgreement();
+            long term = group.leadership().term();
+            until(
+                    "the leader's term is confirmed",
+                    () -> confirms.test(group.leadership().term()));
+            assertThat(confirms.test(term - 1)).isFalse();
         }
     }
 

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 final class TestGroup implements AutoCloseable {
     static final int ENTRY_BYTES = 1000;
 
-    final Group group;
+    Group group;
     final List<String> acknowledged = new ArrayList<>();
     final Replica[] replicas;
     final ListMachine[] machines;

@@ -1,16 +1,20 @@
 package io.tidewater.store.namespace;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Objects by blob and by node, so that finding a node's work costs no scan. It is valid for one membership. */
+/** Objects by blob and by node, so that finding a node's work costs no scan. */
 final class CopyIndex {
-    private final Membership membership;
+    private Membership membership;
+    private Set<String> present = Set.of();
     private final Map<BlobId, Placement> placements = new HashMap<>();
     private final Map<String, NavigableSet<BlobId>> holdings = new HashMap<>();
     private final Map<String, NavigableSet<BlobId>> moves = new HashMap<>();
@@ -19,6 +23,28 @@ final class CopyIndex {
 
     CopyIndex(Membership membership) {
         this.membership = membership;
+        adopt(membership);
+    }
+
+    /** Touches only the objects whose homes change, because all reads wait meanwhile. */
+    void adopt(Membership changed) {
+        membership = changed;
+        present = changed.members().stream()
+                .filter(member -> member.state() != Member.State.ABSENT)
+                .map(Member::name)
+                .collect(Collectors.toSet());
+        unreadable = 0;
+        placements.replaceAll((blob, before) -> {
+            unreadable += isReadable(before.object()) ? 0 : 1;
+            List<String> homes = changed.homes(blob);
+            if (homes.equals(before.homes())) {
+                return before;
+            }
+            var after = new Placement(before.object(), homes);
+            before.movers().forEach(node -> of(moves, node).remove(blob));
+            after.movers().forEach(node -> of(moves, node).add(blob));
+            return after;
+        });
     }
 
     @Nullable
@@ -54,19 +80,18 @@ final class CopyIndex {
                 .map(member ->
                         new Query.Load(member, of(holdings, member.name()).size()))
                 .toList();
-        long waiting = membership.members().stream()
-                .filter(member -> member.state() != Member.State.ABSENT)
-                .mapToLong(member -> of(moves, member.name()).size())
-                .sum();
+        long waiting =
+                present.stream().mapToLong(node -> of(moves, node).size()).sum();
         return new Query.Summary(placements.size(), bytes, waiting, unreadable, loads);
     }
 
     private void count(StoredObject object, int sign) {
         bytes += sign * object.size();
-        boolean readable = object.holders().stream()
-                .flatMap(node -> membership.member(node).stream())
-                .anyMatch(member -> member.state() != Member.State.ABSENT);
-        unreadable += readable ? 0 : sign;
+        unreadable += isReadable(object) ? 0 : sign;
+    }
+
+    private boolean isReadable(StoredObject object) {
+        return !Collections.disjoint(present, object.holders());
     }
 
     private Query.Page page(NavigableSet<BlobId> blobs, BlobId after, int limit) {

@@ -1,6 +1,6 @@
 package io.tidewater.store.namespace;
 
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,19 +17,32 @@ public record Membership(long generation, List<Member> members) {
      * goes moves only its own share.
      */
     public List<String> ranking(BlobId blob) {
-        record Ranked(String name, long score) {}
-        return members.stream()
-                .filter(member -> member.state() == Member.State.ACTIVE)
-                .map(member -> new Ranked(member.name(), score(member.name(), blob)))
-                .sorted(Comparator.comparingLong(Ranked::score))
-                .map(Ranked::name)
-                .toList();
+        return best(members.size(), blob);
     }
 
-    /** Where a blob's copies belong. */
+    /** Where a blob's copies belong: the start of its ranking, found without sorting the rest. */
     public List<String> homes(BlobId blob) {
-        List<String> ranking = ranking(blob);
-        return List.copyOf(ranking.subList(0, Math.min(COPIES, ranking.size())));
+        return best(COPIES, blob);
+    }
+
+    private List<String> best(int count, BlobId blob) {
+        String[] names = new String[count];
+        long[] scores = new long[count];
+        int found = 0;
+        for (Member member : members) {
+            long score = score(member.name(), blob);
+            if (member.state() == Member.State.ACTIVE && (found < count || score < scores[count - 1])) {
+                found = Math.min(found + 1, count);
+                int at = found - 1;
+                for (; at > 0 && scores[at - 1] > score; at--) {
+                    scores[at] = scores[at - 1];
+                    names[at] = names[at - 1];
+                }
+                scores[at] = score;
+                names[at] = member.name();
+            }
+        }
+        return List.of(Arrays.copyOf(names, found));
     }
 
     /** SplitMix64's finaliser, which is the same on every JVM. */

@@ -25,11 +25,11 @@ final class Namespace {
     }
 
     private final KeyIndex keys = new KeyIndex();
+    private final CopyIndex copies;
     /** For each settled upload of an open generation, whether it got its name. */
     private final Map<BlobId, Boolean> settled = new HashMap<>();
 
     private Membership membership;
-    private CopyIndex copies;
 
     Namespace(Image image) {
         membership = image.membership();
@@ -181,8 +181,7 @@ final class Namespace {
 
     private void setMembers(List<Member> members) {
         membership = new Membership(membership.generation(), members);
-        copies = new CopyIndex(membership);
-        keys.all().forEach(copies::add);
+        copies.adopt(membership);
     }
 
     private boolean startGeneration(long generation) {

@@ -10,6 +10,10 @@ import java.util.List;
  */
 public record StoredObject(
         String key, BlobId blob, long size, String md5, long modifiedMillis, List<String> holders, int revision) {
+    public StoredObject {
+        holders = List.copyOf(holders.stream().map(String::intern).toList()); // Few names, in every object.
+    }
+
     StoredObject heldBy(List<String> nodes) {
         return new StoredObject(key, blob, size, md5, modifiedMillis, nodes, revision + 1);
     }

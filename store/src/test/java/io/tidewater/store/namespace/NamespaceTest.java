@@ -86,6 +86,24 @@ class NamespaceTest {
         assertThat(IntStream.of(copies)).allMatch(count -> Math.abs(count - 3000) < 200);
     }
 
+    @Test
+    void queuesKeptThroughChangesOfMembersEqualThoseBuiltAfresh() {
+        for (int step = 0; step < 300; step++) {
+            String node = "n" + random.nextInt(6);
+            put(upload("k" + step));
+            namespace.apply(
+                    switch (random.nextInt(4)) {
+                        case 0 -> new Command.MarkAbsent(node);
+                        case 1 -> random.nextBoolean() ? new Command.Drain(node) : new Command.CancelDrain(node);
+                        default -> new Command.Join(node, "h", 1);
+                    });
+            var afresh = new Namespace(namespace.image());
+            var moves = new Query.Moves(node, BlobId.FIRST, 1000);
+            assertThat(namespace.summary()).isEqualTo(afresh.summary());
+            assertThat(namespace.answer(moves)).isEqualTo(afresh.answer(moves));
+        }
+    }
+
     private StoredObject upload(String key) {
         var blob = new BlobId(new UUID(random.nextLong(), random.nextLong()), 0);
         return new StoredObject(key, blob, 1, "", 0, List.of("n1", "n2"), 0);

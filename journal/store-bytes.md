@@ -1,0 +1,45 @@
+# Object bytes bypass the group
+
+Through Raft, every byte would be written twice on every voter, and a hundred nodes would store no more than five. So the group holds only
+names, and three problems follow: where bytes go, when they may be deleted, and how copies move.
+
+**Placement** is rendezvous hashing over the active nodes, and the namespace lists the nodes that really hold each object. Hashing alone would
+make reads guess during a rebalance, and lists alone need a planner that scans. With both, each voter derives a queue of moves for each node, and
+a new node takes only its share (`NamespaceTest` checks this, and a spread within 7% on 24 nodes). Rebuilding those queues at each change of members took 3 s of
+CPU for 300,000 objects, with all reads waiting. Touching only the objects whose homes change takes 0.4 s.
+
+**Uploads pass through a local file.** Buffering in memory bounds the object's size by the heap. Streaming to three nodes at once ties the client to the
+slowest. From a file, each node takes the bytes at its own pace, and a slow one is simply not waited for. The price is that copying starts after
+the last byte arrives. Under the `s3` profile that is hidden: the median 4 MiB put took 105 to 130 ms, of which 100 ms is the injected delay. We built only this one.
+
+**Bytes die by generation, not by age.** A file without a name may belong to an upload that is about to commit. Registering each upload first would
+double the log entries. Instead an upload carries the generation in which it began, the leader starts a new one each minute, and a commit five
+generations late is refused. The group remembers outcomes for that long, which also makes a resent commit harmless. A clock decides only how soon.
+
+**A node changes only its own entry among the holders,** on condition of the object's revision. It lists a copy after syncing it, and deletes one after
+all three homes have just read theirs and its own unlisting has committed. So no two nodes can each rely on the other's copy.
+
+## Scaling
+
+On two-core virtual machines whose links carried about 100 MB/s; the conditions are in [the store's page](../docs/store.md).
+
+| nodes | 3 | 6 | 12 | 24 | 100 (one core) |
+|---|---|---|---|---|---|
+| puts, MB/s | 77 | 120 | 197 | 315 | 555 |
+| gets, MB/s | 426 | 390 | 681 | 1,204 | 1,624 |
+
+The bottlenecks, in the order met:
+
+1. Too few client machines: each could take only 100 MB/s.
+2. [Cancelled quorum rounds](quorum-reads.md), which made 24 nodes slower than 12.
+3. Relaying. From 6 nodes on, a read usually crosses two links, and gets grow by about 50 MB/s a node. Redirecting the client to a holder would
+   halve that traffic, but S3 clients do not all follow redirects. Not built.
+4. Puts grow less than linearly: 26 MB/s a node with 3 nodes and 13 with 24. Three copies cross the network in place of two, which explains 17. We
+   suspect that random placement leaves some links idle and others queued, and have not shown it.
+
+## Faults
+
+- After a power loss of all three nodes nothing was lost, but requests waited 30 s, and the group went through five elections. The clients
+  had made 21,000 retries, against cold JVMs on two cores that were also trying to elect. A node now opens its S3 port only once the namespace answers.
+- A test in which each of three copies is damaged in a different block needs reads to fall back from pieces to single blocks. The first version
+  asked each node for a whole piece, and would have called such an object lost.
