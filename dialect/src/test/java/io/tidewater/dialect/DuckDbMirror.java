@@ -109,13 +109,15 @@ final class DuckDbMirror implements AutoCloseable {
     }
 
     private static String typeName(SqlType type) {
-        return PgType.byOid(type.oid()).map(PgType::typeName).orElse(type.kind().catalogName());
+        return PgType.byOid(type.oid()).map(PgType::typeName).orElse("text");
     }
 
     /** Insists on the engine types that {@link ResultColumn} promises. */
     private static String text(ResultSet result, int index, SqlType type, ZoneId zone) throws SQLException {
         String engineType = result.getMetaData().getColumnTypeName(index);
-        if (result.getObject(index) == null) {
+        if (engineType.equals("INTEGER") && !type.is(Kind.INT4)) {
+            throw new IllegalStateException("A " + type + " came without its type");
+        } else if (result.getObject(index) == null) {
             return null;
         } else if (type.kind().isDateTime()) {
             String text = result.getString(index)

@@ -32,7 +32,6 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
                 throw PgException.unsupported("a whole-row reference to \"" + name + "\"");
             }
             Expr row = Core.row(
-                    name,
                     columns.stream().map(NamedValue::name).toList(),
                     columns.stream().map(NamedValue::value).toList());
             return padded ? Core.ifPresent(key.getFirst(), row) : row;

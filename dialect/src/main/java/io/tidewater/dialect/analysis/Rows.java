@@ -7,9 +7,8 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.SortKey;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
@@ -40,9 +39,12 @@ record Rows(Plan.Select select, List<NamedValue> columns) {
 
     /** These rows as an item of a FROM clause. */
     Input asInput(Functions functions) {
-        Map<Expr, Projection> outputs = new LinkedHashMap<>();
-        UnaryOperator<Expr> output =
-                value -> outputs.computeIfAbsent(value, Projection::of).slot();
+        // Equal columns keep slots of their own: grouping sets tell them apart, and each call of random() counts.
+        List<Projection> outputs = new ArrayList<>();
+        UnaryOperator<Expr> output = value -> {
+            outputs.add(Projection.of(value));
+            return outputs.getLast().slot();
+        };
         List<NamedValue> named = known(functions).columns.stream()
                 .map(column -> column.with(
                         Decimals.isRescaled(column.value())
@@ -50,6 +52,6 @@ record Rows(Plan.Select select, List<NamedValue> columns) {
                                 : output.apply(column.value())))
                 .toList();
         List<SortKey> order = SortKey.map(select.arrangement().order(), output);
-        return new Input(select.projecting(List.copyOf(outputs.values())), Namespace.of("", named), order);
+        return new Input(select.projecting(List.copyOf(outputs)), Namespace.of("", named), order);
     }
 }

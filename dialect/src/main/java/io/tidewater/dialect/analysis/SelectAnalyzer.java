@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -184,14 +185,23 @@ final class SelectAnalyzer {
 
     /** Ends a stage with all that is needed, so that later stages see each value once, in a slot. */
     private void compute() {
-        List<Expr> needed = needed().distinct().toList();
+        List<Expr> outputs = columns.stream().map(NamedValue::value).toList();
+        List<Expr> needed = Stream.concat(
+                        outputs.stream(),
+                        needed().filter(value -> !outputs.contains(value)).distinct())
+                .toList();
         from = Rows.of(
                         from.plan(),
                         where,
                         needed.stream().map(value -> new NamedValue("", value)).toList())
                 .asInput(functions);
         where = List.of();
-        rewrite(value -> from.names().columns().get(needed.indexOf(value)).value());
+        List<Expr> computed =
+                from.names().columns().stream().map(NamedValue::value).toList();
+        rewrite(value -> computed.get(needed.indexOf(value)));
+        columns = IntStream.range(0, outputs.size())
+                .mapToObj(i -> columns.get(i).with(computed.get(i)))
+                .toList();
     }
 
     private Rows finish() {

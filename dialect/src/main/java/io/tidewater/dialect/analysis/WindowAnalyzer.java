@@ -13,6 +13,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.codec.Interval;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -109,7 +110,12 @@ final class WindowAnalyzer {
         SqlType wanted =
                 type.kind().isDateTime() ? SqlType.INTERVAL : type.kind().isInteger() ? SqlType.INT8 : type.plain();
         Expr distance = supported ? Coercion.require(functions, offset, wanted, "RANGE") : offset;
-        if (!supported || distance.type().isFree() || (type.is(Kind.TIMESTAMPTZ) && !functions.ignoresZone(distance))) {
+        // Months and local days can reverse the order of two moments, and then the two find different frames.
+        boolean even = !type.kind().isDateTime()
+                || (distance.constant() instanceof Interval span
+                        && span.months() == 0
+                        && (!type.is(Kind.TIMESTAMPTZ) || functions.ignoresZone(distance)));
+        if (!supported || !even || distance.type().isFree()) {
             throw PgException.unsupported("RANGE with this offset on type " + type.plain());
         }
         return distance;

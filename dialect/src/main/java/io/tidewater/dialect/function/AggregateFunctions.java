@@ -11,7 +11,7 @@ import io.tidewater.pgwire.PgException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The general aggregates. */
@@ -22,7 +22,11 @@ final class AggregateFunctions {
     private AggregateFunctions() {}
 
     static void define(FunctionTable table) {
-        table.aggregate("count()").by(site -> unordered(site).aggregate("count", SqlType.INT8));
+        table.aggregate("count()").by(site -> {
+            Expr rows = unordered(site).aggregate("count", SqlType.INT8);
+            // The engine counts a frame that ends before it starts as negative.
+            return site.clauses().window() == null ? rows : site.inline("greatest($1, 0)", rows);
+        });
         table.aggregate("count(any)").by(AggregateFunctions::count);
         table.aggregate("sum(T)").over("int2 int4").by(site -> total(site, site.at(0), SqlType.INT8));
         table.aggregate("sum(int8)").by(site -> total(site, site.at(0), SqlType.numeric(19 + SUM_DIGITS, 0)));
@@ -59,7 +63,8 @@ final class AggregateFunctions {
 
         table.scalar("#finite(T) bool").over("float4 float8").sql("isfinite($0)");
         table.scalar("#limbs(numeric) text").java((Number value) -> NumericSums.split(value));
-        table.scalar("#limb(text, int4) text").sql("split_part($0, ' ', $1)");
+        table.scalar("#integers_of(text) int8[]").sql("CAST(string_split($0, ' ') AS BIGINT[])");
+        table.scalar("#limb(int8[], int4) int8").sql("list_extract($0, $1)");
         table.scalar("#sum_of_limbs(text[], int8, int8) numeric")
                 .java((List<String> limbs, Long scale, Long specials) -> NumericSums.join(limbs, scale, specials));
         table.scalar("#whole_months(interval) int8").sql("(year($0) * 12 + month($0))");
@@ -110,18 +115,17 @@ final class AggregateFunctions {
                     : sum;
         }
         refuseDistinct(site, "numeric without a scale");
-        Expr parts = site.call("#limbs", site.at(0));
+        Expr parts = site.call("#integers_of", site.call("#limbs", site.at(0)));
         SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
-        BiFunction<Integer, SqlType, Expr> part =
-                (index, as) -> Call.of(Core.CONVERT, as, site.call("#limb", parts, Expr.integer(index + 1)));
+        IntFunction<Expr> part = index -> site.call("#limb", parts, Expr.integer(index + 1));
         List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
-                .mapToObj(i -> site.cast(site.aggregate("sum", wide, part.apply(i, wide)), SqlType.TEXT))
+                .mapToObj(i -> site.cast(site.aggregate("sum", wide, part.apply(i)), SqlType.TEXT))
                 .toList();
         return site.call(
                 "#sum_of_limbs",
                 Core.array(SqlType.TEXT, limbs),
-                site.aggregate("max", SqlType.INT8, part.apply(NumericSums.LIMBS, SqlType.INT8)),
-                site.aggregate("bit_or", SqlType.INT8, part.apply(NumericSums.LIMBS + 1, SqlType.INT8)));
+                site.aggregate("max", SqlType.INT8, part.apply(NumericSums.LIMBS)),
+                site.aggregate("bit_or", SqlType.INT8, part.apply(NumericSums.LIMBS + 1)));
     }
 
     private static Expr sumOfIntervals(Site site) {
@@ -137,7 +141,9 @@ final class AggregateFunctions {
     }
 
     private static Expr extreme(Site site, String name) {
-        Expr value = site.at(0).type().is(Kind.VARCHAR) ? site.cast(site.at(0), SqlType.TEXT) : site.at(0);
+        Expr value = Set.of(Kind.VARCHAR, Kind.NAME).contains(site.at(0).type().kind())
+                ? site.cast(site.at(0), SqlType.TEXT)
+                : site.at(0);
         if (Set.of(Kind.BOOL, Kind.UUID, Kind.JSON, Kind.JSONB)
                 .contains(value.type().kind())) {
             throw Resolution.missing(name, false, List.of(value.type()));

@@ -57,7 +57,8 @@ final class NumericFunctions {
         table.scalar("power pow ^(numeric, numeric) numeric")
                 .java((Number a, Number b) -> Transcendentals.power(Numerics.finite(a), Numerics.finite(b)));
         table.scalar("width_bucket(T, T, T, int4)").over("numeric float8").as("""
-                CASE WHEN $4 <= 0 OR $2 = $3 THEN "#fail"('2201G', 'invalid bounds or count for width_bucket')::int4
+                CASE WHEN $4 <= 0 OR $2 = $3 OR $1 = 'NaN' OR abs($2) >= 'Infinity' OR abs($3) >= 'Infinity'
+                    THEN "#fail"('2201G', 'invalid argument for width_bucket')::int4
                   WHEN $1 IS NULL OR $2 + $3 + $4 IS NULL THEN NULL
                   WHEN sign($1 - $2) = sign($2 - $3) THEN 0 WHEN sign($3 - $1) <> sign($3 - $2) THEN $4 + 1
                   ELSE "#whole_part"($4 * ($1 - $2), $3 - $2)::int4 + 1 END""");

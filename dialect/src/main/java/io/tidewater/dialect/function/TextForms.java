@@ -46,9 +46,7 @@ public final class TextForms {
 
     /** A column, as the engine hands it to the server. */
     public static Expr toResult(Functions functions, Expr value) {
-        if (value.type().is(Kind.RECORD) && !value.type().name().isEmpty()) {
-            throw PgException.unsupported("a whole row as a result column");
-        } else if (value.isCallOf(DECODED)) {
+        if (value.isCallOf(DECODED)) {
             return value.children().getLast();
         }
         return value.type().travelsAsText() ? print(functions, value) : value;

@@ -4,10 +4,12 @@ import static io.tidewater.dialect.value.Timestamps.DAY;
 
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.pgwire.codec.Interval;
 import java.time.ZoneOffset;
 
@@ -42,7 +44,7 @@ final class TimeOperators {
 
     private static void moments(FunctionTable table) {
         table.scalar("+(date, int4) date")
-                .fast("($0 + $1)")
+                .fast(sumFrom("date"))
                 .java((Long date, Long days) -> Timestamps.plus(date, new Interval(0, days.intValue(), 0)));
         table.scalar("+(int4, date)").as("$2 + $1");
         table.scalar("-(date, int4)").as("$1 + - $2");
@@ -52,7 +54,7 @@ final class TimeOperators {
         table.scalar("+(date, T)").over("interval time").as("$1::timestamp + $2::interval");
         table.scalar("+(time, date)").as("$2 + $1");
         table.scalar("+(timestamp, interval) timestamp")
-                .fast("($0 + $1)")
+                .fast(sumFrom("timestamp"))
                 .java((Long at, Interval span) -> Timestamps.plus(at, span));
         table.scalar("+(timestamptz, interval)").by(TimeOperators::advance);
         table.scalar("#plus(timestamptz, interval, text) timestamptz")
@@ -66,6 +68,12 @@ final class TimeOperators {
                 .fast("($0 - $1)")
                 .java((Long later, Long earlier) -> Timestamps.between(later, earlier));
         table.scalar("-(time, time)").as("$1::interval - $2::interval");
+    }
+
+    /** The engine's calendar starts long before PostgreSQL's. */
+    private static String sumFrom(String type) {
+        return "CASE WHEN $0 + $1 < DATE '4714-11-24 (BC)' AND isfinite($0) THEN "
+                + EngineErrors.raise(ValueRange.outOfRange(SqlType.parse(type), null)) + " ELSE $0 + $1 END";
     }
 
     private static void intervals(FunctionTable table) {

@@ -1,7 +1,9 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
 import java.util.List;
 
 /** The functions that exist only over windows. */
@@ -15,8 +17,12 @@ final class WindowFunctions {
         for (String name : List.of("percent_rank", "cume_dist")) {
             table.window(name + "()").by(site -> site.aggregate(name, SqlType.FLOAT8));
         }
-        table.window("ntile(int4)")
-                .by(site -> site.cast(site.aggregate("ntile", SqlType.INT8, site.at(0)), SqlType.INT4));
+        table.window("ntile(int4)").by(site -> {
+            if (site.at(0).contains(Slot.class::isInstance)) {
+                throw PgException.unsupported("ntile with a count that differs by row");
+            }
+            return site.cast(site.aggregate("ntile", SqlType.INT8, site.at(0)), SqlType.INT4);
+        });
         for (String name : List.of("first_value", "last_value", "lag", "lead")) {
             table.window(name + "(any)")
                     .by(site -> site.aggregate(name, site.at(0).type(), site.at(0)));

@@ -123,15 +123,11 @@ public final class Core {
     }
 
     public static Expr row(List<String> names, List<Expr> values) {
-        return row("", names, values);
-    }
 
-    /** A row of a table's own type. */
-    public static Expr row(String table, List<String> names, List<Expr> values) {
         List<SqlType.Field> fields = IntStream.range(0, names.size())
                 .mapToObj(i -> new SqlType.Field(names.get(i), values.get(i).type()))
                 .toList();
-        return Call.of(ROW, SqlType.record(table, fields), values);
+        return Call.of(ROW, SqlType.record(fields), values);
     }
 
     /** The fields of a record. */

@@ -121,9 +121,14 @@ public final class PlanWriter {
 
     private String projections(List<Projection> projections) {
         return projections.stream()
-                .map(each -> expressions.write(each.value())
-                        + (each.value().equals(each.slot()) ? "" : " AS " + use(each.slot())))
+                .map(each -> typed(each.value()) + (each.value().equals(each.slot()) ? "" : " AS " + use(each.slot())))
                 .collect(Collectors.joining(", "));
+    }
+
+    /** The engine forgets the type of a call that it finds to be always null. */
+    private String typed(Expr value) {
+        String sql = expressions.write(value);
+        return value instanceof Slot ? sql : Carriers.cast(sql, value.type().engineName());
     }
 
     private String names(List<Slot> slots) {

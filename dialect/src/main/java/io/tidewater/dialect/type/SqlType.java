@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *     <em>fixed</em>: all its values have the same scale, and the engine holds them as decimals. Any other numeric is
  *     held as its text.
  * @param members an array's element, or a record's fields
- * @param name the name of an enum, an opaque type, a table's row type or a vector (a catalog array that counts from 0); otherwise empty
+ * @param name the name of an enum, an opaque type or a vector (a catalog array that counts from 0); otherwise empty
  */
 public record SqlType(Kind kind, int precision, int scale, List<Field> members, String name) {
     public static final int MAX_FIXED_DIGITS = ColumnType.MAX_DIGITS;
@@ -52,8 +52,8 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
         return new SqlType(kind, 0, 0, List.of(), name);
     }
 
-    public static SqlType record(String table, List<Field> fields) {
-        return new SqlType(Kind.RECORD, 0, 0, List.copyOf(fields), table);
+    public static SqlType record(List<Field> fields) {
+        return new SqlType(Kind.RECORD, 0, 0, List.copyOf(fields), "");
     }
 
     /** The type of a mirrored column. */

@@ -7,14 +7,17 @@ import java.util.List;
 
 /**
  * Lets the engine sum numerics of any scale exactly, in constant memory: each is split into parts that the engine can
- * add as 128-bit integers.
+ * add as integers.
  */
 public final class NumericSums {
-    /** The whole number and two runs of decimals. */
-    public static final int LIMBS = 3;
+    public static final int LIMBS = 6;
 
-    private static final int LIMB_DIGITS = 24;
-    private static final int MAX_WHOLE_DIGITS = 36;
+    /** The engine reads a bigint from text about a hundred times as fast as a wider number. */
+    private static final int LIMB_DIGITS = 18;
+
+    /** On each side of the point. */
+    private static final int MAX_DIGITS = LIMBS / 2 * LIMB_DIGITS;
+
     private static final List<Double> SPECIALS =
             List.of(Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
 
@@ -25,16 +28,18 @@ public final class NumericSums {
         if (!(value instanceof BigDecimal exact)) {
             return "0 ".repeat(LIMBS + 1) + (1 << SPECIALS.indexOf(value.doubleValue()));
         }
-        if (exact.precision() - exact.scale() > MAX_WHOLE_DIGITS || exact.scale() > (LIMBS - 1) * LIMB_DIGITS) {
-            throw PgException.unsupported("summing a numeric of more than %d digits before the point or %d after it"
-                    .formatted(MAX_WHOLE_DIGITS, (LIMBS - 1) * LIMB_DIGITS));
+        if (exact.precision() - exact.scale() > MAX_DIGITS || exact.scale() > MAX_DIGITS) {
+            throw PgException.unsupported(
+                    "summing a numeric of more than " + MAX_DIGITS + " digits before or after the point");
         }
+        String significant = exact.unscaledValue().abs().toString();
+        String digits = "0".repeat(MAX_DIGITS + exact.scale() - significant.length())
+                + significant
+                + "0".repeat(MAX_DIGITS - exact.scale());
         var parts = new StringBuilder();
-        BigDecimal rest = exact;
-        for (int limb = 0; limb < LIMBS; limb++) {
-            BigDecimal whole = rest.setScale(0, RoundingMode.DOWN);
-            parts.append(whole).append(' ');
-            rest = rest.subtract(whole).scaleByPowerOfTen(LIMB_DIGITS);
+        for (int from = 0; from < digits.length(); from += LIMB_DIGITS) {
+            parts.append(exact.signum() * Long.parseLong(digits, from, from + LIMB_DIGITS, 10))
+                    .append(' ');
         }
         return parts.append(exact.scale()).append(" 0").toString();
     }
@@ -43,7 +48,8 @@ public final class NumericSums {
     public static Number join(List<String> limbs, long scale, long specials) {
         Number sum = BigDecimal.ZERO;
         for (int limb = 0; limb < LIMBS; limb++) {
-            sum = Numerics.add(sum, new BigDecimal(limbs.get(limb)).movePointLeft(limb * LIMB_DIGITS));
+            sum = Numerics.add(
+                    sum, new BigDecimal(limbs.get(limb)).movePointLeft((limb + 1) * LIMB_DIGITS - MAX_DIGITS));
         }
         for (int bit = 0; bit < SPECIALS.size(); bit++) {
             sum = (specials >> bit & 1) == 0 ? sum : Numerics.add(sum, SPECIALS.get(bit));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** How Tidewater's answers to some queries compare with PostgreSQL's. Each list describes the queries of its kind. */
 public final class Verdicts {
     /** The corpus's types that Tidewater describes to clients as text. */
-    private static final Set<String> DESCRIBED_AS_TEXT = Set.of("product_state", "inet");
+    private static final Set<String> DESCRIBED_AS_TEXT = Set.of("product_state", "inet", "record", "regtype");
 
     private final double tolerance;
     private final List<String> same = new ArrayList<>();

@@ -32,7 +32,7 @@ SELECT id, tags = '{red,"big box",NULL}', tags < '{red,z}', sizes[0], sizes[-1:2
 SELECT '{{1,2},{3,4}}'::int[], '[0:1]={1,2}'::int[]
 SELECT (SELECT sum(o.total)) FROM orders o
 SELECT c.id, count(o), json_agg(o.id ORDER BY o.id) FROM customers c LEFT JOIN orders o ON o.customer_id = c.id GROUP BY 1
-SELECT c.id, o FROM customers c LEFT JOIN orders o ON o.id = c.id + 1480 WHERE c.id > 15
+SELECT c.id, o::text, to_json(o) FROM customers c LEFT JOIN orders o ON o.id = c.id + 1480 WHERE c.id > 15
 SELECT id FROM customers ORDER BY tier FETCH FIRST 3 ROWS WITH TIES
 SELECT substring('abcd' FROM 'a|ab|abc'), regexp_replace('xabab', 'a*(ab)?', '-', 'g'), substring('<a><b>' FROM '<.+?>'), regexp_replace('abc', '', '-', 'g'), E'a\n' ~ 'a$', 'a.b' SIMILAR TO 'a.b'
 SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)')
@@ -67,3 +67,89 @@ SELECT upper('ßǆﬁ'), lower('İΣ'), initcap('ǆa o''neil 1st'), split_part('
 SELECT date_trunc('century', d), date_trunc('decade', ts), date_trunc('millisecond', tz), date_trunc('week', d::timestamp), date_trunc('year', d::timestamp), date_trunc('quarter', iv) FROM edges
 SELECT age(ts, d::timestamp), ts - d::timestamp, age(tz, ts) FROM edges WHERE isfinite(ts) AND isfinite(d) AND isfinite(tz)
 SELECT make_interval(1, 2, 3, 4, 5, 6, 7.5), interval '1 month' * 0.3333, justify_days(iv), justify_hours(iv), justify_interval(iv), iv / 7, iv::time FROM edges
+SELECT a, b FROM (SELECT a, a AS b FROM pairs) x GROUP BY ROLLUP (a, b)
+SELECT count(*) FROM (SELECT random() AS a, random() AS b FROM edges) t WHERE a = b
+SELECT count(*) FROM (SELECT DISTINCT random() AS a FROM edges) t
+SELECT count(DISTINCT r) FROM (SELECT gen_random_uuid() AS r FROM edges) t
+SELECT count(*) FROM (SELECT round(random()::numeric, 1) + 0.0 AS r FROM edges) t WHERE r <> r
+SELECT count(*) > 0 FROM edges WHERE (random() * 1e6)::int / 1 IN (SELECT 1) OR id > 0
+SELECT id, t || NULL::text = t, length(NULL::text || t) FROM (SELECT id, t, lower(t || NULL) AS u FROM edges) e WHERE u IS NULL OR u = t
+SELECT max(lower(t || NULL)), string_agg(left(t, NULL), ','), array_agg(t || NULL), sum(n * NULL) FROM edges
+SELECT sum(n) OVER (), avg(free) OVER (PARTITION BY id % 14), min(iv) OVER (ORDER BY id ROWS 0 PRECEDING), string_agg(t, ',') OVER (ORDER BY id ROWS 2 PRECEDING), array_agg(i4) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM edges
+SELECT id, sum(coalesce(n, 0)) OVER (ORDER BY id ROWS 0 PRECEDING), stddev(n) OVER (ORDER BY id ROWS 3 PRECEDING), lag(coalesce(n, 0), 1, 7) OVER (ORDER BY id) FROM edges
+SELECT id, count(*) OVER (ORDER BY n DESC NULLS LAST RANGE BETWEEN 0.0005 PRECEDING AND 0.4996 FOLLOWING) FROM edges
+SELECT id, count(*) OVER (ORDER BY due RANGE BETWEEN '36 hours' PRECEDING AND '1 hour' FOLLOWING), count(*) OVER (ORDER BY shipped_at DESC RANGE BETWEEN '9 days' PRECEDING AND '1 day' PRECEDING) FROM orders
+SELECT id, count(*) OVER (ORDER BY shipped_at DESC RANGE '1 month' PRECEDING) FROM orders
+SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING), sum(id) OVER (ORDER BY b GROUPS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING EXCLUDE GROUP), nth_value(id, 3) OVER (ORDER BY id), ntile(500) OVER (ORDER BY id) FROM edges
+SELECT id, lag(id) OVER (ORDER BY id ROWS CURRENT ROW), lead(id) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW EXCLUDE CURRENT ROW), rank() OVER (ORDER BY f8), rank() OVER (ORDER BY 1), row_number() OVER (PARTITION BY 1 ORDER BY id) FROM edges
+SELECT row_number() OVER (), id FROM (SELECT id FROM orders ORDER BY total, id) t
+SELECT string_agg(id::text, ',') FROM (SELECT id FROM (SELECT id FROM orders ORDER BY total, id) t WHERE id < 1100) u
+WITH s AS (SELECT id, status FROM orders ORDER BY total, id) SELECT status, array_agg(id) FROM s GROUP BY 1
+SELECT id, (SELECT count(*) + 1 FROM pairs q WHERE q.a = p.b), (SELECT array_agg(id ORDER BY id) FROM pairs q WHERE q.a = p.b), (SELECT coalesce(max(id), -1) FROM pairs q WHERE q.a < p.b) FROM pairs p
+SELECT id, (SELECT count(*) FROM pairs q WHERE q.a = p.b HAVING count(*) = 0), EXISTS (SELECT count(*) FROM pairs q WHERE q.a = p.b), (SELECT count(*) FROM pairs q WHERE q.a = p.b GROUP BY q.a) FROM pairs p
+SELECT id, (SELECT count(*) FROM (SELECT count(*) AS n FROM pairs q WHERE q.a = p.b) t WHERE n = 0), (SELECT sum(q.a + p.a) FROM pairs q) FROM pairs p
+SELECT p.id, s.* FROM pairs p, LATERAL (SELECT count(*) AS n, max(q.id) AS m, 1 AS one FROM pairs q WHERE q.a = p.b) s
+SELECT id, (SELECT p.a FROM pairs q WHERE q.id = 1 AND p.b IS NULL), (SELECT f8::text FROM (SELECT e.f8) t) FROM pairs p JOIN edges e USING (id)
+SELECT id, (SELECT e.iv::text), (SELECT e.free) FROM edges e
+SELECT id, a > ANY (SELECT b FROM pairs q WHERE q.id > p.id), a <> ALL (SELECT b FROM pairs q WHERE q.id > p.id + 3), a = ALL (SELECT b FROM pairs WHERE false) FROM pairs p
+SELECT count(*) FROM pairs GROUP BY GROUPING SETS ((), ())
+SELECT count(*), a FROM pairs WHERE false GROUP BY ROLLUP (a)
+SELECT a + 1, grouping(a), grouping(b, a), count(*) FROM pairs GROUP BY a, ROLLUP (b)
+SELECT grouping(a), count(*) FROM pairs GROUP BY a
+SELECT a FROM pairs GROUP BY a, a + 1, 'x'::text ORDER BY a + 1
+SELECT count(*) FROM pairs WHERE false GROUP BY 1 + 1
+SELECT DISTINCT ON (1, a) 1 AS one, a, id FROM pairs ORDER BY 1, a, id
+SELECT DISTINCT ON (b, a) a, b, id FROM pairs ORDER BY a, b, id DESC LIMIT 3
+SELECT DISTINCT ON (a) a, count(*) OVER (), id FROM pairs ORDER BY a, id
+SELECT generate_series(1, a), generate_series(1, 2), id FROM pairs ORDER BY id, 1, 2 LIMIT 9
+SELECT a, unnest(array_agg(id)) FROM pairs GROUP BY a
+SELECT unnest(NULL::int[]), 1
+SELECT * FROM generate_series(5, 1, -2) a, generate_series(1, a) b, generate_series(NULL::int, 3) c
+SELECT * FROM generate_series(2147483646, 2147483647)
+SELECT count(*), sum(g) FROM generate_series(1, 3000000) g
+SELECT * FROM lower('A'), jsonb_each('{"a": 1}') WITH ORDINALITY e, abs(-1) AS x (y)
+SELECT id FROM pairs LIMIT (SELECT 2) OFFSET 100
+SELECT id FROM pairs ORDER BY id LIMIT 1.5 OFFSET NULL
+SELECT NULL UNION SELECT 1 UNION SELECT 2.5
+SELECT '1' UNION ALL SELECT 2
+SELECT a FROM pairs INTERSECT ALL SELECT b FROM pairs
+SELECT name::varchar(3) FROM customers UNION ALL SELECT email FROM customers
+SELECT c, count(*) FROM (SELECT c FROM edges UNION ALL SELECT 'ab'::char(4)) t GROUP BY 1
+SELECT 1 AS a, 2 AS a ORDER BY 1
+SELECT "ID", id FROM (SELECT 1 AS "ID", 2 AS id) t
+SELECT 2 AS from, 3 value, 4 name
+SELECT ts::time, ts::time - time '01:00', d + time '24:00', time '23:59:59.9'::time(0), date_part('epoch', ts::time), to_char(ts::time, 'HH12:MI'), extract(milliseconds FROM ts::time) FROM edges
+SELECT timestamptz '1880-01-01 00:00Z' AT TIME ZONE 'America/New_York', timestamptz '2200-07-01 00:00Z' AT TIME ZONE 'Europe/London', timestamp '2024-07-01' AT TIME ZONE '+05:30', timestamp '2024-07-01' AT TIME ZONE 'utc', timestamp '2024-07-01' AT TIME ZONE 'EST5EDT'
+SELECT date '2024-01-01' + 2000000000
+SELECT date '2024-01-01' - 5000000 + id FROM edges
+SELECT ts - interval '7000 years' FROM edges
+SELECT i8::float8, i8::real, i4::real, wide::float8, wide::real, n::real, f4::text, (f8 / 3)::text FROM edges
+SELECT photo || '\x00ff', photo = '\x', photo::text, md5(photo), encode(photo, 'base64'), sha256(photo), decode('YQ==', 'base64'), photo < '\x80' FROM products
+SELECT ARRAY[c], ARRAY[iv], ARRAY[f8], ARRAY[b], ARRAY[d], ARRAY[free, n], ARRAY[t]::varchar(1)[], ARRAY[i4]::text[], ARRAY[n]::numeric(12,1)[], ARRAY[]::int[] FROM edges
+SELECT array_position(ARRAY[1, NULL], NULL), array_position(ARRAY[1.0, 2], 2.00), array_remove(ARRAY[1.0, 2], 1), array_to_string(ARRAY[1, NULL], ',', '*'), ARRAY[1] || 2.5, ARRAY[NULL::int] && ARRAY[NULL::int], '{}'::int[] @> '{}', NULL::int[] @> '{}', array_append(NULL, 1), array_length('{}'::int[], 1)
+SELECT array_agg(DISTINCT a ORDER BY a DESC), json_agg(DISTINCT b), string_agg(DISTINCT a::text, ',' ORDER BY a::text DESC), count(DISTINCT a) FILTER (WHERE b > 2) FROM pairs
+SELECT min(ARRAY[a, b]), max(ARRAY[a, b]), bit_and(a), bit_or(b), bool_and(a > 9) FROM pairs
+SELECT max(c), min(c::varchar), max(t::name), min(d) FILTER (WHERE false) FROM edges
+SELECT attrs::text, attrs->>'kg', attrs#>'{dims,-1}', attrs = attrs || '{}', jsonb_typeof(attrs), attrs ?& '{kg,eco}', to_json(attrs), to_jsonb(tags), jsonb_build_object('a', price) FROM products
+SELECT 'a' LIKE 'a\'
+SELECT t LIKE t, t LIKE '%\\%', t LIKE '_', t LIKE '%_%_', t ILIKE 'É%', t LIKE '', t NOT LIKE '%', c LIKE '%b' FROM edges
+SELECT -2147483648, -(2147483648), - - 1, +1, 1e0, .5, 5., 00012, 9223372036854775808, -9223372036854775808, 1 - -1, 2*-3, 0.10 * 0.100
+SELECT NOT true IS NULL, 1 + 2 * 3 ^ 2, true = NOT false, 1 IN (1) = true, 'a' || 'b' = 'ab', 2 BETWEEN 1 AND 3 = true, 5 BETWEEN SYMMETRIC 9 AND 1, 1 = 1 IS TRUE, -2::text::int
+SELECT (meta->>'n')::int + 1, meta->>'channel' || 'x' = 'webx', 1 + 1 || 'a' FROM orders
+SELECT sum(i2), sum(i4), avg(f4) FILTER (WHERE f4 < 200), var_pop(i2), stddev(i4) FROM edges WHERE id = 2
+SELECT var_samp(f8), stddev_pop(f8), covar_samp(f8, f8), covar_pop(f8, f8), corr(f8, f8), regr_avgx(f8, f8) FROM edges WHERE id = 3
+SELECT trim(E'\t a\u00a0 '), btrim('xxaxx', ''), ltrim('éa', 'é'), right('😀é', 1), strpos('', ''), position('' IN 'a'), length(E'e\u0301'), left(E'e\u0301', 1), right(t || E'e\u0301', 1), substr(t || E'e\u0301', 2, 1), rtrim(t || E'e\u0301', E'\u0301') FROM edges
+SELECT width_bucket(n, 10, 0, 5), width_bucket(i4, 0, 10, 3), width_bucket(0.3::float8, 0, 0.9, 9) FROM edges
+SELECT width_bucket(f8, 0, 10, 3) FROM edges
+SELECT sign(f8), floor(f8), trunc(f8), ceil(-0.3::float8 + 0 * id), abs(f8), sin(1 / f8) FROM edges WHERE f8 <> 0
+SELECT sin(f8) FROM edges WHERE f8 = 'Infinity'
+SELECT id, count(a) OVER w, sum(a) OVER w, array_agg(a) OVER w, first_value(a) OVER w, last_value(a) OVER w, nth_value(a, 1) OVER w, max(a) OVER w, count(*) FILTER (WHERE a > 0) OVER w FROM pairs WINDOW w AS (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING)
+SELECT id, count(*) OVER w, sum(a) OVER w, first_value(id) OVER w, last_value(id) OVER w, nth_value(id, 2) OVER w FROM pairs WINDOW w AS (ORDER BY id RANGE BETWEEN 3 FOLLOWING AND 1 FOLLOWING EXCLUDE CURRENT ROW)
+SELECT id, count(*) OVER w, sum(id) OVER w, min(id) OVER w FROM pairs WINDOW w AS (ORDER BY a NULLS FIRST RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING)
+SELECT id, count(*) OVER w, sum(id) OVER w FROM pairs WINDOW w AS (ORDER BY a RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+SELECT id, count(*) OVER w, sum(id) OVER w FROM pairs WINDOW w AS (ORDER BY a DESC RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)
+SELECT id, count(*) OVER w, sum(id) OVER w FROM pairs WINDOW w AS (ORDER BY a GROUPS BETWEEN 2 PRECEDING AND 1 PRECEDING)
+SELECT id, count(*) OVER w, sum(id) OVER w FROM pairs WINDOW w AS (PARTITION BY b > 3 ORDER BY a RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING EXCLUDE TIES)
+SELECT id, sum(a) OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW), count(*) OVER (RANGE CURRENT ROW) FROM pairs
+SELECT ntile(0) OVER () FROM pairs
+SELECT id, ntile(a) OVER (ORDER BY id) FROM pairs

@@ -1,0 +1,81 @@
+# Translating PostgreSQL's queries for DuckDB
+
+## The problem
+
+The design's prototype found that stock DuckDB answers 21 of 78 ordinary queries differently from PostgreSQL without a word, and 17
+even with settings and macros. Most of the differences depend on types: `/` is three different operations, and a quoted literal means
+what its neighbour says. So the translation has to know every type, and has to choose overloads as PostgreSQL does.
+
+## What was chosen
+
+| question | choice | the alternative, and why not |
+|---|---|---|
+| Parser | Our own recursive descent on the shared lexer. | DuckDB's tree has already merged `~` with `SIMILAR TO` (prototype). JSqlParser was not tried: we would still have had to map its tree and prove its precedence. |
+| What reaches DuckDB | SQL written from a plan, with generated names and a cast on every constant. | Editing the user's SQL lets through whatever we did not think of. Here a function that is not in the table cannot be written at all. |
+| Functions that differ | A Java body, registered as a scalar function. Hot ones also have a DuckDB template, with guards. | Macros cannot produce PostgreSQL's division scale, `to_char` or its zone rules. |
+| Values known before the run | The same Java bodies compute them, for the scans' filters and as DuckDB parameters. | A second DuckDB query for each run, estimated at 60 µs, and an operand that is not already of the column's type would not push down. |
+| Time zones | `timestamptz` is a plain UTC timestamp in DuckDB. Other zones go through Java. | DuckDB's ICU has the other sign for `UTC+2`, and gives abbreviations daylight saving (prototype). |
+| Equality and order | Each type has a key that DuckDB compares rightly. | `interval '1 day -1 hour' = interval '23 hours'` is false in DuckDB, and padding and numeric scales must not count. |
+
+## Numerics have three forms
+
+PostgreSQL keeps a scale for each value, and it shows: `coalesce(sum(amount), 0)` prints `0` or `12.30`, and the scale of a quotient
+depends on its operands' digits. A DuckDB decimal has one scale for the column.
+
+A *fixed* numeric is a decimal. A *free* one is text on which Java computes, and is always right. That alone would have sent the
+commonest dashboard expression, `sum(CASE WHEN … THEN amount ELSE 0 END)`, through Java. So a *rescaled* numeric is a decimal together
+with an integer expression for the scale that it shows, and only the group's result is turned into text.
+
+Single runs through psql, over a million generated rows, on a 32-core machine shared with other work (load average about 40):
+
+| expression | form | µs a row |
+|---|---|---|
+| `sum(x * 1.19)` | fixed | 0.07 |
+| `sum(CASE … THEN x ELSE 0 END)` | rescaled | 0.08 |
+| the same, forced to be free | free | 1.8 |
+| `count(x / 3)` | free | 0.25 |
+| `sum(x / 3)` | free | 2.3 |
+| `sum(x::float8 / 3)`, for comparison | double, in Java | 0.15 |
+
+A free sum splits each value into limbs that DuckDB adds, so it needs constant memory. The first version (949aabd) used three limbs of
+`DECIMAL(38)`, and the two free sums took 13 and 37 µs a row (over 10M rows, at a higher load). We had assumed that the calls into Java
+would be the cost. Changing to six bigint limbs, split once, gave the figures above. Reading a wide decimal from text is slow in DuckDB:
+casting the quotient to `numeric(30,2)` costs 2.8 µs a row more than to `numeric(12,2)`.
+
+## Pushdown is a reachability problem
+
+Rules for each pair of constructs (a filter through a left join inside a common table under `IN`) multiply, and each can be wrong. Instead
+a column is *narrowed* if its values are known to pass a test, and *prunable* if rows that fail it may be dropped. Each construct adds a
+few edges between these states, and a filter applies to every scan column that it reaches. Semi-joins are the same search, started from a
+scan's own column. Operations such as `date_trunc` declare how far they move a value, so a condition on them becomes a wider range.
+
+The unit test's scans drop every row that the hints allow, so an unsound edge shows as a wrong answer.
+
+## How it is checked
+
+`DifferentialTest` compares translations with PostgreSQL 15. `DialectIT` compares a real cluster with the PostgreSQL that it mirrors,
+with apply paused and changes pending. Names, types and the text of every value must be equal. Both write what disagreed to
+`target/differential`, and take `-Dtidewater.seed` and `-Dtidewater.expressions`.
+
+| queries | same | both fail | refused | another answer |
+|---|---|---|---|---|
+| 309 ordinary, in two zones, on the cluster | 305 | 0 | 4 | 0 |
+| TPC-H at scale 0.01, on the cluster | 22 | 0 | 0 | 0 |
+| 10,000 generated nestings of joins and subqueries, one run | 10,000 | 0 | 0 | 0 |
+| 30,000 generated expressions on edge values, one run | 28,391 | 1,488 | 111 | 0, but 10 were answered where PostgreSQL fails |
+
+In those ten, PostgreSQL fails on a subexpression or a row whose value does not decide the result, mostly by folding a constant in a
+branch that is never taken. The ordinary queries were written with the function table in view, so they flatter its coverage.
+
+## What the comparison found
+
+| wrong answer | cause | remedy |
+|---|---|---|
+| `ROLLUP (a, b)` left `b` filled in when a subquery gave both the same expression. | Ours: equal outputs shared a slot. Two calls of `random()` were merged too. Found by a generated nesting. | Every column has its own slot. |
+| `2147483647 + i >= 0` did not overflow. | DuckDB moves constants across comparisons. | `add()` and its kin, which that rule does not match. |
+| `count(*)` over a frame that ends before it starts was −1. | DuckDB subtracts the frame's ends. | Clamped at 0. |
+| A text column came back as an integer. | DuckDB drops the type of a call that is always null. The server's check of result types caught it. | Every output is cast. |
+| `RANGE '1 month' PRECEDING` had another frame. | Adding months is not monotonic, and the two search differently. | Refused. |
+| `(a\|ab)(c\|bcd)(d*)` split `abcd` differently. | POSIX takes the longest alternative for each group. We had corrected only the whole match. | Refused when alternatives can overlap. |
+| `sum(float8)` gave infinity, and dates went before 4714 BC. | DuckDB has wider ranges. | Guards that raise PostgreSQL's errors. |
+| `'"x"'::jsonb -> 0` was null. | PostgreSQL stores a scalar as an array of one. | Copied. |
