@@ -41,5 +41,6 @@ The bottlenecks, in the order met:
 
 - After a power loss of all three nodes nothing was lost, but requests waited 30 s, and the group went through five elections. The clients
   had made 21,000 retries, against cold JVMs on two cores that were also trying to elect. A node now opens its S3 port only once the namespace answers.
+  That was not measured again on separate machines. On one overloaded machine a restart of all three then needed one election, and 4 s once the JVMs were up.
 - A test in which each of three copies is damaged in a different block needs reads to fall back from pieces to single blocks. The first version
   asked each node for a whole piece, and would have called such an object lost.
