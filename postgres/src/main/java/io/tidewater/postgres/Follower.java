@@ -157,7 +157,7 @@ final class Follower implements AutoCloseable {
     private void notice(Notice notice) {
         switch (notice) {
             case Notice.Described described -> catalog.describe(described);
-            case Notice.Rewritten(long oid) -> catalog.rowsChanged(oid, "DDL rewrote its rows");
+            case Notice.Rewritten(long oid) -> catalog.rowsChanged(oid, "its rows changed without row events");
             case Notice.Dropped(long oid) -> catalog.dropped(oid);
             case Notice.Listed _ -> listed = true;
             case Notice.Tick _ -> {}

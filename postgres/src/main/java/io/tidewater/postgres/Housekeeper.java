@@ -88,6 +88,12 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
                 boolean triggersEnabled = link.test(
                         "SELECT count(*) = 3 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'");
+                // A concurrent detach hides the partition's rows in a commit of its own, long before its event trigger
+                // fires.
+                link.query(
+                                "SELECT pg_partition_root(inhparent)::bigint FROM pg_inherits WHERE inhdetachpending",
+                                row -> row.getLong(1))
+                        .forEach(this::announce);
                 long endOfLog = Slot.endOfLog(link);
                 health = Slot.find(link).map(slot -> new Health(endOfLog, slot, triggersEnabled));
                 if (tickWanted.tryAcquire(TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
@@ -9,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,7 +168,7 @@ class RecoveryTest extends OnEachVersion {
 
     /** Updates, moves, deletes and inserts rows of {@code wide}, and logs each in {@code history}, which has no key. */
     private final class Traffic implements AutoCloseable {
-        private final Thread writer = Thread.ofPlatform().start(this::write);
+        private final CompletableFuture<?> writer = CompletableFuture.runAsync(this::write, Environment.SYSTEM.io());
         private volatile boolean closed;
 
         private void write() {
@@ -191,7 +193,7 @@ class RecoveryTest extends OnEachVersion {
         }
 
         @Override
-        public void close() throws InterruptedException {
+        public void close() {
             closed = true;
             writer.join();
         }

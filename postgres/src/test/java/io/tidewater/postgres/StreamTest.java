@@ -1,10 +1,12 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.postgres.database.Database;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -115,6 +117,9 @@ class StreamTest extends OnEachVersion {
                 "ALTER TABLE t ADD r float8 DEFAULT random(); UPDATE t SET v = v + 1",
                 "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
                 "CREATE TABLE \"Copy?\" AS SELECT id, v AS \"v?\" FROM t",
+                "ALTER PUBLICATION %s DROP TABLE t; UPDATE t SET v = 0"
+                        .formatted(Database.of(rig.config()).name()),
+                "CREATE TABLE part (a int); CREATE TABLE whole (p part[]); INSERT INTO whole VALUES ('{(1)}'); ALTER TABLE part ADD b int",
                 "ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 1",
                 "DROP TYPE mood CASCADE",
                 "CREATE UNLOGGED TABLE late AS SELECT 1 AS id; ALTER TABLE late SET LOGGED")) {
@@ -145,6 +150,23 @@ class StreamTest extends OnEachVersion {
             rig.sql(change);
             rig.assertMirrored();
         }
+    }
+
+    @Test
+    void aConcurrentDetachThatNeverFinishesStillTakesItsRows() throws SQLException {
+        rig.sql(
+                "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); INSERT INTO p VALUES (1)");
+        rig.start();
+        try (Connection reader = rig.connect()) {
+            reader.createStatement().execute("BEGIN; SELECT FROM p");
+            assertThatThrownBy(
+                            () -> rig.sql("SET lock_timeout = '1s'", "ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY"))
+                    .hasMessageContaining("lock timeout");
+        }
+        Eventually.until(
+                "the partition's rows are gone",
+                () -> rig.settled().tables().getFirst().id() > 1);
+        rig.assertMirrored();
     }
 
     @Test

@@ -24,7 +24,7 @@ public sealed interface Notice {
     record Described(long oid, Optional<SourceTable> table, Map<String, String> defaults, Set<Long> emptyLeaves)
             implements Notice {}
 
-    /** The values in a table or partition changed without row events. */
+    /** The values in a table or partition may have changed without row events. */
     record Rewritten(long oid) implements Notice {}
 
     /** A table or partition is gone. */

@@ -143,6 +143,8 @@ BEGIN
     END IF;
     IF part.holds_rows AND wanted <> part.published THEN
       EXECUTE format('ALTER PUBLICATION @mirror@ %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, part.name);
+      -- If the mirror has this table already, it has missed its changes.
+      PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', part.oid::bigint)) WHERE wanted;
     END IF;
     IF guarded AND NOT part.guarded THEN
       EXECUTE format('CREATE TRIGGER @mirror@_guard BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION @mirror@.guard()', part.name);
@@ -245,8 +247,14 @@ BEGIN
         WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
     ELSIF TG_TAG = 'ALTER SCHEMA' THEN
       named := ARRAY(SELECT oid FROM pg_class WHERE relnamespace IN (SELECT objid FROM pg_event_trigger_ddl_commands()));
-    ELSIF TG_TAG = 'ALTER TYPE' THEN
-      named := ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND attnum > 0);
+    ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
+      named := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384);
+    END IF;
+    -- A table's row type may be the type of another's column.
+    IF TG_TAG = 'ALTER TYPE' OR EXISTS (SELECT FROM pg_class c JOIN pg_type t ON t.oid = c.reltype
+        JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid IN (t.oid, t.typarray)
+        WHERE c.oid = ANY (named) AND d.deptype = 'n') THEN
+      named := named || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND attnum > 0);
     END IF;
   END IF;
   PERFORM @mirror@.announce_all(named);
