@@ -109,17 +109,18 @@ final class Follower {
             return;
         }
         Timeline timeline = now.timeline;
+        Duration limit = Comparators.min(MAX_WARMING, retention.dividedBy(4));
         long foundNanos = environment.nanoTime();
         newestVersion(timeline, UNHURRIED).ifPresent(version -> {
             try {
                 if (!sameFiles(version, timeline.history().version())) {
-                    Duration limit = Comparators.min(MAX_WARMING, retention.dividedBy(4));
                     now.preparation.warmVersion(version, limit);
                 }
             } finally {
                 timeline.adopt(version, foundNanos);
             }
         });
+        now.preparation.warmNewTables(limit.dividedBy(2));
         if (environment.nanoTime() - sweptNanos > SWEEP_INTERVAL.toNanos()) {
             sweptNanos = environment.nanoTime();
             History history = timeline.history();

@@ -9,6 +9,7 @@ import io.tidewater.query.view.Warmer;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -19,6 +20,7 @@ final class Preparation {
     private final Timeline timeline;
     private final TableCaches caches;
     private long warmedBatch;
+    private Set<Integer> warmedTables = Set.of();
 
     Preparation(Timeline timeline) {
         this.timeline = timeline;
@@ -48,6 +50,24 @@ final class Preparation {
                                 .toList()));
         mask(warmer, history, Math.max(after + 1, history.servedBatch()));
         return true;
+    }
+
+    /**
+     * Fetches the pending segments of tables that have just come into use. Every mask needs their keys, and a query would
+     * ask for them one after another. For one thread at a time.
+     */
+    void warmNewTables(Duration limit) {
+        MirrorSnapshot live = timeline.history().served(caches);
+        List<Integer> inUse = caches.inUse(live);
+        List<Part> pending = new ArrayList<>();
+        for (int tableId : inUse) {
+            if (!warmedTables.contains(tableId)) {
+                pending.addAll(live.view(tableId).pending());
+            }
+        }
+        warmedTables = Set.copyOf(inUse);
+        pending.sort(Comparator.comparingLong(Part::recency).reversed());
+        new Warmer(caches.storage(), limit).fetch(pending);
     }
 
     /** Warms the files that the version brings, for at most the limit. It must be one that can be adopted. */

@@ -56,6 +56,12 @@ public final class CachedFile {
         return groups.peek() != null;
     }
 
+    void readIndexAhead() {
+        if (!isOpen()) {
+            bytes.readAhead(description.indexOffset(), description.indexLength());
+        }
+    }
+
     List<CachedGroup> groups() {
         return groups.get(this::open).list;
     }

@@ -26,6 +26,8 @@ public final class TableView {
     /** How many batches beyond the served one can have their masks kept ready. */
     public static final int MASKS_AHEAD = MaskHistory.KEPT - 3;
 
+    private static final int FILES_AHEAD = 16;
+
     private final TableSchema schema;
     private final Usage usage;
     private final long batch;
@@ -149,6 +151,10 @@ public final class TableView {
                 break;
             }
             if (later.file().description().keys().overlaps(range)) {
+                if (!later.file().isOpen()) {
+                    rewrites.subList(Math.max(0, i - FILES_AHEAD), i)
+                            .forEach(next -> next.file().readIndexAhead());
+                }
                 intersect(group, range, later.file().groups(), mask);
             }
         }
