@@ -95,7 +95,7 @@ class IcebergIT {
                         "TZ=UTC",
                         tools.resolve("bin/python").toString(),
                         TestCluster.ROOT
-                                .resolve("cli/src/test/python/read_iceberg.py")
+                                .resolve("cli/src/test/clients/read_iceberg.py")
                                 .toString(),
                         engine,
                         tools.resolve("jars").toString())
