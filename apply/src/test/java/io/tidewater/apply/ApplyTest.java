@@ -26,7 +26,7 @@ class ApplyTest {
 
     private static TestMirror mirrorOf(Limits limits, Duration changesRetention, List<Orders> tables) {
         TestMirror mirror = new TestMirror(limits, changesRetention);
-        mirror.define(tables.stream().map(orders -> orders.table).toList());
+        mirror.batches.define(tables.stream().map(orders -> orders.table).toList());
         return mirror;
     }
 
@@ -36,7 +36,7 @@ class ApplyTest {
         Orders orders = new Orders(1, keying, 12, 1);
         TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
         for (int round = 1; round <= 60; round++) {
-            mirror.publish(List.of(), List.of(orders.next(mirror, 2000, 600, 6000, 1000)));
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, 600, 6000, 1000)));
             mirror.round();
             if (round % 20 == 0) {
                 assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
@@ -54,7 +54,7 @@ class ApplyTest {
         Orders orders = new Orders(1, keying, 2, 2);
         TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
         for (int batch = 0; batch < 4; batch++) {
-            mirror.publish(List.of(), List.of(orders.next(mirror, 20_000, 60_000, 2, 5000)));
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 20_000, 60_000, 2, 5000)));
         }
         mirror.worker.step(Duty.COMPACT_CHANGES);
         mirror.restart();
@@ -68,7 +68,7 @@ class ApplyTest {
         Orders orders = new Orders(1, Orders.Keying.UUID, 12, 3);
         TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));
         for (int round = 0; round < 3; round++) {
-            mirror.publish(List.of(), List.of(orders.next(mirror, 5000, 0, 1, 0)));
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 5000, 0, 1, 0)));
             mirror.restart();
             mirror.round();
             assertThat(mirror.gauge("apply_key_groups_read_total")).isZero();
@@ -85,11 +85,11 @@ class ApplyTest {
     void aColdNodeReadsOnlyTheRowGroupsThatHoldItsKeys() {
         Orders orders = new Orders(1, Orders.Keying.ASCENDING, 12, 4);
         TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));
-        mirror.publish(List.of(), List.of(orders.next(mirror, 150_000, 0, 1, 0)));
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 150_000, 0, 1, 0)));
         mirror.round();
         mirror.restart();
 
-        mirror.publish(List.of(), List.of(orders.next(mirror, 0, 0, 1, 3)));
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 0, 0, 1, 3)));
         mirror.round();
 
         assertThat(mirror.gauge("apply_key_groups_read_total")).isBetween(1L, 4L);
@@ -103,10 +103,10 @@ class ApplyTest {
                 .toList();
         TestMirror mirror = mirrorOf(DEFAULTS, WEEK, tables);
         for (int round = 0; round < 300; round++) {
-            mirror.publish(
+            mirror.batches.publish(
                     List.of(),
                     tables.stream()
-                            .map(orders -> orders.next(mirror, 2, 1, 10, 0))
+                            .map(orders -> orders.next(mirror.batches, 2, 1, 10, 0))
                             .toList());
             mirror.round();
         }
@@ -127,7 +127,7 @@ class ApplyTest {
     void theFeedExpiresAndTheTableKeepsTheFilesThatItShares() {
         Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 5);
         TestMirror mirror = mirrorOf(DEFAULTS, Duration.ofSeconds(35), List.of(orders));
-        mirror.publish(List.of(), List.of(orders.next(mirror, 100, 0, 1, 0)));
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 100, 0, 1, 0)));
         IntStream.range(0, 4).forEach(_ -> mirror.round());
         assertThat(mirror.state().table(1).feed().items()).hasSize(1);
 
@@ -143,16 +143,16 @@ class ApplyTest {
         Orders orders = new Orders(1, Orders.Keying.UUID, 12, 6);
         TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
         for (int round = 0; round < 30; round++) {
-            mirror.publish(List.of(), List.of(orders.next(mirror, 2000, 200, 2000, 200)));
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, 200, 2000, 200)));
             mirror.round();
 
-            assertThat(new VersionReader(mirror.clock, mirror.objects, TestMirror.ID).poll())
+            assertThat(new VersionReader(mirror.clock, mirror.objects, Batches.MIRROR).poll())
                     .isEqualTo(mirror.state());
-            assertThat(new AppliedReader(mirror.clock, mirror.objects, TestMirror.ID).poll())
+            assertThat(new AppliedReader(mirror.clock, mirror.objects, Batches.MIRROR).poll())
                     .isEqualTo(mirror.state().applied());
         }
         assertThat(mirror.state().checkpoint().version()).isPositive();
-        assertThat(new VersionReader(mirror.clock, mirror.objects, TestMirror.ID).load(1))
+        assertThat(new VersionReader(mirror.clock, mirror.objects, Batches.MIRROR).load(1))
                 .isEmpty();
     }
 
@@ -160,7 +160,7 @@ class ApplyTest {
     void aDamagedSegmentStopsApplyAndIsNamed() {
         Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 7);
         TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));
-        mirror.publish(List.of(), List.of(orders.next(mirror, 100, 0, 1, 0)));
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 100, 0, 1, 0)));
         mirror.objects.damage(Metalog.objectKey(1, 1), 40);
 
         assertThatThrownBy(mirror::round).isInstanceOf(CorruptDataException.class);

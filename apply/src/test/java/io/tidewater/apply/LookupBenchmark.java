@@ -41,17 +41,17 @@ final class LookupBenchmark {
         if (!keyRuns) {
             mirror.duties.remove(Duty.INDEX_KEYS);
         }
-        mirror.define(List.of(orders.table));
-        Supplier<TableSteps> full =
-                () -> orders.next(mirror, commits * 65 / 100, commits * 32 / 100, 20 * commits, commits * 3 / 100);
+        mirror.batches.define(List.of(orders.table));
+        Supplier<TableSteps> full = () ->
+                orders.next(mirror.batches, commits * 65 / 100, commits * 32 / 100, 20 * commits, commits * 3 / 100);
         for (int round = 1; round <= ROUNDS; round++) {
-            mirror.publish(List.of(), List.of(full.get()));
+            mirror.batches.publish(List.of(), List.of(full.get()));
             mirror.round();
             if (round == ROUNDS / 16 || round == ROUNDS / 4 || round == ROUNDS) {
-                String warm = measure(mirror, orders.next(mirror, 0, 0, 1, 10));
+                String warm = measure(mirror, orders.next(mirror.batches, 0, 0, 1, 10));
                 String whole = measure(mirror, full.get());
                 mirror.restart();
-                String cold = measure(mirror, orders.next(mirror, 0, 0, 1, 10));
+                String cold = measure(mirror, orders.next(mirror.batches, 0, 0, 1, 10));
                 TableState table = mirror.state().table(1);
                 System.out.printf(
                         "%-8s  %8.1f  %5d  %4d  | %s | %s | %s | key runs %d MB, files %d MB%n",
@@ -76,7 +76,7 @@ final class LookupBenchmark {
     }
 
     private static String measure(TestMirror mirror, TableSteps changes) {
-        mirror.publish(List.of(), List.of(changes));
+        mirror.batches.publish(List.of(), List.of(changes));
         mirror.clock.sleep(mirror.options.interval());
         mirror.worker.step(Duty.COMPACT_CHANGES);
         long reads = mirror.gauge("apply_key_groups_read_total");

@@ -56,16 +56,16 @@ final class MetadataBenchmark {
                 .mapToObj(id -> new Orders(id, Orders.Keying.ASCENDING, 4, id))
                 .toList();
         TestMirror mirror = new TestMirror(Limits.forHeap(8L << 30, 1), Duration.ofDays(7));
-        mirror.define(tables.stream().map(orders -> orders.table).toList());
+        mirror.batches.define(tables.stream().map(orders -> orders.table).toList());
         mirror.round();
         addHistory(mirror, tables.size(), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
 
         Map<Duty, Long> nanos = new EnumMap<>(Duty.class);
         for (int round = -ROUNDS; round < ROUNDS; round++) {
-            mirror.publish(
+            mirror.batches.publish(
                     List.of(),
                     tables.stream()
-                            .map(orders -> orders.next(mirror, 10, 3, 100, 0))
+                            .map(orders -> orders.next(mirror.batches, 10, 3, 100, 0))
                             .toList());
             mirror.clock.sleep(mirror.options.interval());
             for (Duty duty : Duty.values()) {
@@ -84,7 +84,7 @@ final class MetadataBenchmark {
         });
         long heap = usedHeap();
         long start = System.nanoTime();
-        MirrorState state = new VersionReader(mirror.clock, mirror.store, TestMirror.ID).poll();
+        MirrorState state = new VersionReader(mirror.clock, mirror.store, Batches.MIRROR).poll();
         long loaded = System.nanoTime();
         System.out.printf(
                 "cold start %.0f ms, %d requests, %d MB of heap; ",
@@ -96,7 +96,7 @@ final class MetadataBenchmark {
     private static void addHistory(TestMirror mirror, int tables, int targetFiles, int feedFiles) {
         Random random = new Random(1);
         Workbench bench = new Workbench(mirror.clock, mirror.store, mirror.options.limits());
-        VersionReader reader = new VersionReader(mirror.clock, mirror.store, TestMirror.ID);
+        VersionReader reader = new VersionReader(mirror.clock, mirror.store, Batches.MIRROR);
         reader.poll();
         Committer committer =
                 Committer.takeOver(bench, mirror.options.name(), reader).orElseThrow();
@@ -116,7 +116,7 @@ final class MetadataBenchmark {
                                 i + 1, file, Deletes.NONE, new Lineage(i + 1, Segment.Kind.INSERTS, 0, 0, 0, 0))));
             }
         }
-        mirror.publish(List.of(), List.of());
+        mirror.batches.publish(List.of(), List.of());
         Progress last = committer.state().applied();
         Span span = new Span(
                 last.batch() + 1,

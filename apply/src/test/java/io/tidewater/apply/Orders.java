@@ -2,6 +2,7 @@ package io.tidewater.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.metalog.TableSteps;
@@ -35,6 +36,10 @@ final class Orders {
         }
     }
 
+    interface Encoder {
+        TableSteps changes(TableSchema table, RowBlock rows, int[] operations);
+    }
+
     final TableSchema table;
     private final Keying keying;
     private final int mostLines;
@@ -52,17 +57,34 @@ final class Orders {
     }
 
     /** Books some orders, and then changes some of the newest {@code recent} and some of any age. */
-    TableSteps next(TestMirror mirror, int booked, int amendedRecent, int recent, int amendedAnywhere) {
+    TableSteps next(Encoder encoder, int booked, int amendedRecent, int recent, int amendedAnywhere) {
+        values = values.length < orders + booked ? Arrays.copyOf(values, 2 * (orders + booked)) : values;
+        orders += booked;
+        return change(
+                encoder,
+                Streams.concat(
+                                IntStream.range(orders - booked, orders),
+                                random.ints(amendedRecent, Math.max(0, orders - recent), orders),
+                                random.ints(amendedAnywhere, 0, orders))
+                        .toArray());
+    }
+
+    TableSteps update(Encoder encoder, int first, int count) {
+        return change(encoder, IntStream.range(first, first + count).toArray());
+    }
+
+    long liveRows() {
+        return IntStream.range(0, orders)
+                .filter(order -> values[order] != 0)
+                .mapToLong(this::lines)
+                .sum();
+    }
+
+    private TableSteps change(Encoder encoder, int[] chosen) {
         IntStream.Builder touched = IntStream.builder();
         IntStream.Builder operations = IntStream.builder();
         LongStream.Builder written = LongStream.builder();
-        values = values.length < orders + booked ? Arrays.copyOf(values, 2 * (orders + booked)) : values;
-        for (int i = 0; i < booked + amendedRecent + amendedAnywhere; i++) {
-            int order = i < booked
-                    ? orders++
-                    : i < booked + amendedRecent
-                            ? random.nextInt(Math.max(0, orders - recent), orders)
-                            : random.nextInt(orders);
+        for (int order : chosen) {
             Operation operation = values[order] == 0
                     ? Operation.INSERT
                     : random.nextInt(16) == 0 ? Operation.DELETE : Operation.UPDATE;
@@ -73,7 +95,7 @@ final class Orders {
                 written.add((long) line << 32 | values[order]);
             }
         }
-        return mirror.changes(
+        return encoder.changes(
                 table,
                 block(touched.build().toArray(), written.build().toArray()),
                 operations.build().toArray());

@@ -297,6 +297,22 @@ class RacesTest {
     }
 
     @Test
+    void anEntryThatStallsStillGivesReadersTheWholeRetention() {
+        String file = stage.table().files().firstEntry().getValue().file().object();
+        stage.source.commit(List.of(new Statement.Drop(Stage.TABLE)));
+        stage.run(Duration.ofSeconds(2), capture);
+        first.worker.step(Duty.COMPACT_CHANGES);
+        first.store.once(
+                Verb.CREATE, "versions/", () -> stage.environment.sleep(Stage.RETENTION.multipliedBy(2)), Fault.NONE);
+        first.worker.step(Duty.APPLY);
+
+        stage.run(Stage.RETENTION.minusSeconds(3), capture, first);
+        assertThat(stage.ledger.get(file)).isPresent();
+        stage.run(Duration.ofSeconds(5), capture, first);
+        assertThat(stage.ledger.get(file)).isEmpty();
+    }
+
+    @Test
     void aSourceWithAnotherHistoryCannotFenceTheRightOne() {
         Source other = new Source("other");
         other.commit(List.of(new Statement.Define(Stage.TABLE)));

@@ -99,8 +99,9 @@ public final class SegmentMerger {
                 .sum()));
 
         IdentityHashMap<Pass, List<Step>> merged = new IdentityHashMap<>();
-        Iterator<List<Step>> outputs =
-                Iterables.concat(bench.compute(tasks, task -> run(task, draft))).iterator();
+        Iterator<List<Step>> outputs = Iterables.concat(bench.compute(
+                        tasks, task -> bench.merge(files(task), () -> run(task, draft))))
+                .iterator();
         tasks.forEach(task -> task.forEach(pass -> merged.put(pass, outputs.next())));
         List<List<Step>> results =
                 stretches.stream().<List<Step>>map(_ -> new ArrayList<>()).toList();
@@ -119,8 +120,12 @@ public final class SegmentMerger {
                 .toList();
     }
 
+    private static Stream<DataFile> files(List<Pass> task) {
+        return task.stream().flatMap(Pass::inputs).map(Segment::file);
+    }
+
     private List<List<Step>> run(List<Pass> task, Draft draft) {
-        Inputs inputs = new Inputs(bench, task.stream().flatMap(Pass::inputs).map(Segment::file));
+        Inputs inputs = new Inputs(bench, files(task));
         Outputs outputs = new Outputs(bench, draft::nextKey);
         List<List<Step>> results = task.stream()
                 .map(pass -> pass.rewrite() ? rewrite(pass, inputs, outputs) : pass.steps())

@@ -32,7 +32,7 @@ public final class Committer {
     private final ChainWriter writer;
     private final Turn turn;
     private final Pace heartbeat;
-    private final long startNanos;
+    private volatile long startNanos;
     private final long startMillis;
     private final AtomicLong drafts = new AtomicLong();
     private final Set<Long> openDrafts = ConcurrentHashMap.newKeySet();
@@ -137,12 +137,16 @@ public final class Committer {
         MirrorState next = state.next(writer.epoch(), entry);
         byte[] payload = entry.encode();
         heartbeat.restart();
+        long start = startNanos;
+        long sentNanos = environment.nanoTime();
         try {
             writer.append(payload);
         } catch (RuntimeException e) {
             leads = false;
             throw e;
         }
+        // Readers learn only now what the entry condemns, so a stall must not use up their retention.
+        startNanos = start + Math.max(0, environment.nanoTime() - sentNanos - HEARTBEAT.toNanos());
         state = next;
         loggedBytes.addAndGet(payload.length);
         return true;

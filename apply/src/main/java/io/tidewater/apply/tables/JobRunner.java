@@ -7,9 +7,7 @@ import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.MissingFileException;
-import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
@@ -62,13 +60,11 @@ public final class JobRunner {
                 new Outputs(bench, () -> job.key(ObjectNames.TABLES, attempt + "-" + count.incrementAndGet()));
         try {
             Inputs inputs = new Inputs(bench, rewrite.inputs().stream().map(TargetFile::file));
-            Rewrite.Result result =
-                    rewrite.run(inputs, vectors, outputs, bench.limits().fileBytes(), (file, encoded) -> {
-                        if (onCommitter) {
-                            keys.learn(
-                                    rewrite.table(), file, ParquetReader.open(file, ByteSource.of(encoded.bytes(), 0)));
-                        }
-                    });
+            Rewrite.Result result = rewrite.run(bench, inputs, vectors, outputs, (file, reader) -> {
+                if (onCommitter) {
+                    keys.learn(rewrite.table(), file, reader);
+                }
+            });
             outputs.finish();
             jobsDone.increment();
             return new JobBoard.Report(result.files(), "");

@@ -4,12 +4,13 @@ import com.google.common.collect.Iterators;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.RollingWriter;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyMerge;
+import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.SchemaCodec;
@@ -39,25 +40,29 @@ record Rewrite(TableSchema table, List<TargetFile> inputs) {
 
     /** @param written sees each file while its bytes are at hand */
     Result run(
+            Workbench bench,
             Inputs files,
             DeleteVectors vectors,
             Outputs outputs,
-            int fileBytes,
-            BiConsumer<DataFile, EncodedFile> written) {
+            BiConsumer<DataFile, ParquetReader> written) {
         List<DataFile> placed = new ArrayList<>();
-        RollingWriter writer = new RollingWriter(table.columns(), table.keyColumnIds(), fileBytes, encoded -> {
-            placed.add(outputs.add(encoded));
-            written.accept(placed.getLast(), encoded);
-        });
+        RollingWriter writer = new RollingWriter(
+                table.columns(), table.keyColumnIds(), bench.limits().fileBytes(), encoded -> {
+                    placed.add(outputs.add(encoded));
+                    written.accept(
+                            placed.getLast(), ParquetReader.open(placed.getLast(), ByteSource.of(encoded.bytes(), 0)));
+                });
         // The files of a run follow one another, so only one of them is open at a time.
         List<Iterator<RowBlock>> streams = Run.of(inputs).stream()
                 .map(run -> Iterators.concat(Iterators.transform(
                         run.files().iterator(),
                         file -> liveRows(files.open(file.file()), vectors.mask(file.deletes())))))
                 .toList();
-        new KeyMerge(KeyEncoding.of(table)::keys, streams).forEachRemaining(writer::append);
-        writer.endFile();
-        return new Result(this, placed);
+        return bench.merge(inputs.stream().map(TargetFile::file), () -> {
+            new KeyMerge(KeyEncoding.of(table)::keys, streams).forEachRemaining(writer::append);
+            writer.endFile();
+            return new Result(this, placed);
+        });
     }
 
     private Iterator<RowBlock> liveRows(ParquetReader reader, Mask deleted) {

@@ -11,8 +11,6 @@ import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.parquet.ByteSource;
-import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -138,12 +136,7 @@ public final class TargetCompactor {
             Outputs outputs = new Outputs(bench, draft::nextKey);
             List<Rewrite.Result> results = jobs.stream()
                     .map(job -> job.run(
-                            inputs,
-                            vectors,
-                            outputs,
-                            bench.limits().fileBytes(),
-                            (file, encoded) -> keys.learn(
-                                    job.table(), file, ParquetReader.open(file, ByteSource.of(encoded.bytes(), 0)))))
+                            bench, inputs, vectors, outputs, (file, reader) -> keys.learn(job.table(), file, reader)))
                     .toList();
             outputs.finish();
             applier.adopt(results);

@@ -8,6 +8,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
+import io.tidewater.table.parquet.DataFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,11 +17,41 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The means of one apply node. */
-public record Workbench(Environment environment, ObjectStore store, Limits limits) {
+public final class Workbench {
     private static final int PARALLEL_REQUESTS = 48;
+
+    private final Environment environment;
+    private final ObjectStore store;
+    private final Limits limits;
+    private final Turn hugeRows = new Turn(this);
+
+    public Workbench(Environment environment, ObjectStore store, Limits limits) {
+        this.environment = environment;
+        this.store = store;
+        this.limits = limits;
+    }
+
+    public Environment environment() {
+        return environment;
+    }
+
+    public ObjectStore store() {
+        return store;
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    /** A huge value is copied several times on its way through a merge, so the node runs one such merge at a time. */
+    public <R> R merge(Stream<DataFile> inputs, Supplier<R> work) {
+        return inputs.anyMatch(file -> file.groupBytes() > limits.taskBytes() / 3) ? hugeRows.take(work) : work.get();
+    }
 
     /** Runs a task that mostly computes for each item, {@link Limits#parallelism} at a time, and keeps their order. */
     public <T, R> List<R> compute(List<T> items, Function<T, R> task) {
