@@ -88,7 +88,7 @@ final class DiskStore implements ObjectStore {
     private void delay(long millis, long bytes) {
         requests.increment();
         if (slow) {
-            Environment.SYSTEM.sleep(Duration.ofMillis(millis + (10 * bytes >> 20)));
+            Environment.SYSTEM.sleep(Duration.ofMillis(millis + ((10 * bytes) >> 20)));
         }
     }
 }
