@@ -11,7 +11,8 @@ Dashboard scans take 3 to 20 ms, so these two requests in a row are most of a da
 
 While any read waits for a step, a new request for that step goes out at every interval, and the first answer to a request that is late enough serves every waiter.
 That one rule shares the requests and hedges them, and their rate has a ceiling whatever the number of analysts.
-The query runs between the two steps: the first fixes its position, and the second hides its running time.
+The first step fixes the read's position, and its query runs during the second. A query that was short and repeatable last time starts at once instead, on the newest snapshot that the node has.
+If the first step finds another position, its scans stop and it runs again during the second step of the same check.
 
 When an entry is due, the slot after the next is asked for as well. About one read in seven meets a head that has just moved, which is far more than 1%, so without
 this the 99th percentile is three requests in a row.
@@ -28,6 +29,7 @@ They are single runs on a shared 32-core AMD EPYC. The first two rows and the la
 | Every 20 ms | 58 ms | 101 ms | 180 |
 | Every 10 ms | 49 ms | 83 ms | 297 |
 | Every 6 ms | 44 ms | 72 ms | 432 |
+| **Every 5 ms, the default** | **44 ms** | **71 ms** | **481** |
 | Every 4 ms | 41 ms | 65 ms | 579 |
 | Every 2 ms | 37 ms | 58 ms | 852 |
 | Every 10 ms, at 1,000 reads/s | 49 ms | 81 ms | 427 |
@@ -35,6 +37,10 @@ They are single runs on a shared 32-core AMD EPYC. The first two rows and the la
 
 The plain shared check would have used up the whole target of 250 ms. The interval is the setting `query.head_check_interval`. At S3's list price, 100 GETs a second cost $3.46 a day,
 so a deployment that does not need the last 50 ms should raise it.
+
+We first left the early start out, reasoning that the reads whose position moves are more than 1% and so set the 99th percentile either way. That ignores the queries' own tail: on a busy machine the two broad panels
+outlast the second step. On the replay that `pending-rows.md` describes, at an interval of 10 ms and a load of 100, p99 was 210 ms without the early start and 153 ms with it, side by side, for 0.2 more cores.
+That second node also had a change that fetches pending segments sooner after a cold start, which was over before the measuring began.
 
 ## What we did not take
 

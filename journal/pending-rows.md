@@ -32,7 +32,32 @@ after its fourth equality scan; top-N as a filter that tightens; the join values
 
 ## What we measured
 
-RESULTS
+The figures come from a throw-away harness. Real capture and apply wrote Kestrel's three main tables at 25,000 commits/s to a folder, and one whole query node, DuckDB included, followed a replay of it
+behind S3's GET latency while answering the five panels at 100 queries/s. They are single runs of about 30 s. The 32-core AMD EPYC was shared, at a load of 75 to 150, so times are inflated,
+and only runs made side by side compare. Cores include the client.
+
+| side by side, from 100M rows | median | p99 | cores |
+|---|---|---|---|
+| Apply running, 5 to 11M rows pending | 47 ms | 97 ms | 2.0 |
+| Apply paused, 22 to 42M rows pending | 48 ms | 91 ms | 2.0 |
+
+Each alternative below is a one-line change, run beside the unchanged code and without the head check's latency.
+
+| alternative | cores | against | note |
+|---|---|---|---|
+| Each snapshot works its masks out afresh | 3.1 | 1.8 | The two broad panels took about twice as long, and the gap grows with the backlog. |
+| No warming | 2.6 | 2.0 | A median of 4.5 s against 0.5 s, on a machine so busy that neither had worked off its cold start. |
+| No equality indexes | 2.2 | 2.0 | Within the noise. We expected far more: a scan of a packed column is cheap, and the time goes to gathering the surviving rows, one cache miss each. |
+
+With 109M rows pending and a heap of 1 GB, a cold node gave its first answer 5.3 s after it started. Its cache stayed at its bound of 410 MB, and it summed all line items in 7.4 s.
+We did not reach 735M rows. Beyond the caches, a node holds a description of each file, and of each batch that is not compacted yet. That part grows for as long as every apply node is down.
+
+Random UUID keys were the worst variant, through the join of 50,000 shipments to their invoices, which no statistics can prune. Three changes were made for it: reading the newest files first and stopping once every key is found;
+a hash table of the keys; and a bit set in front of that table, small enough for the processor's cache. The last took that panel's median from 223 to 74 ms and the node from 4.4 to 2.8 cores (50M rows, one run after the other).
+
+ZGC did not help under this load (p99 273 ms, against 151 ms with G1 beside it). That deserves another look on a quiet machine.
+
+A top-N scan first held all rows that tie with its last, which is the whole table when it sorts by a column with few values. It now streams them past 100,000.
 
 ## What we did not build
 

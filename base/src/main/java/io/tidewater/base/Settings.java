@@ -70,7 +70,7 @@ public final class Settings {
             "Heap that each query node uses for decoded columns, indexes and masks. `auto` is 40% of `query.heap`.");
     public static final Setting<Duration> QUERY_HEAD_CHECK_INTERVAL = duration(
             "query.head_check_interval",
-            "10ms",
+            "5ms",
             "How often a query node asks the store for the log's head while reads wait for it. Shorter makes reads faster and costs more requests.");
 
     // Query nodes: sessions

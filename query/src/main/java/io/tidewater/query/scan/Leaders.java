@@ -26,6 +26,9 @@ final class Leaders {
     /** Beyond this, the query engine's own top-N does better. */
     static final int MAX_LIMIT = 50_000;
 
+    /** Ties can be any number, so past this many rows they are no longer collected. */
+    private static final int MAX_HELD_ROWS = 4 * MAX_LIMIT;
+
     private final TopN topN;
     private final Column column;
     private final Predicate filter;
@@ -35,7 +38,8 @@ final class Leaders {
     private final Comparator<Optional<Value>> ranking;
 
     private final PriorityQueue<Optional<Value>> worstFirst;
-    private final List<Hit> hits = new ArrayList<>();
+    private List<Hit> hits = new ArrayList<>();
+    private long heldRows;
     private Predicate bounded;
 
     Leaders(TopN topN, Column column, Predicate filter) {
@@ -66,7 +70,8 @@ final class Leaders {
         return Optional.ofNullable(topN.descending() ? stats.max() : stats.min());
     }
 
-    void offer(Hit hit) {
+    /** Returns false if too many rows tie to be held. The {@link #filter} is sound all the same. */
+    boolean offer(Hit hit) {
         DecodedColumn values = hit.group().column(column);
         int[] rows = hit.rows();
         for (int i = 0; i < rows.length; i++) {
@@ -85,6 +90,13 @@ final class Leaders {
             bounded = Predicate.All.of(Stream.of(filter, noWorseThan(worstFirst.element())));
             hits.set(hits.size() - 1, withinBound(hit));
         }
+        heldRows += hits.getLast().rows().length;
+        if (heldRows <= MAX_HELD_ROWS) {
+            return true;
+        }
+        hits = new ArrayList<>(hits());
+        heldRows = hits.stream().mapToLong(held -> held.rows().length).sum();
+        return heldRows <= MAX_HELD_ROWS / 2;
     }
 
     /** The first N rows, and all that tie with the last of them. */

@@ -57,7 +57,8 @@ public final class Planner {
                 TableScan source = scans.get(join.otherScan());
                 var reduction = new Reduction(
                         source, source.column(join.otherColumnId()), target, target.column(join.columnId()));
-                if (compareAlike(reduction.sourceColumn.type(), reduction.targetColumn.type())) {
+                if (target.request().topN() == null
+                        && compareAlike(reduction.sourceColumn.type(), reduction.targetColumn.type())) {
                     reductions.add(reduction);
                 }
             }

@@ -111,7 +111,10 @@ final class TableScan implements Scan {
         var leaders = new Leaders(topN, column(topN.columnId()), filter);
         Search search = search(leaders::filter, leaders.mostPromisingFirst());
         for (Hit hit; (hit = search.next()) != null; ) {
-            leaders.offer(hit);
+            if (!leaders.offer(hit)) {
+                filter = leaders.filter();
+                return;
+            }
         }
         found = leaders.hits();
     }

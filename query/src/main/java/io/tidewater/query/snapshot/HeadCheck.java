@@ -37,7 +37,7 @@ final class HeadCheck {
     private static final int MAX_WINDOW = 32;
 
     /** With more requests than this unanswered, the store is in trouble and new ones are spaced out. */
-    private static final int NORMAL_IN_FLIGHT = 16;
+    private static final int NORMAL_IN_FLIGHT = 32;
 
     private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();

@@ -290,6 +290,19 @@ class MirrorFollowerTest {
     }
 
     @Test
+    void aTopNScanStreamsMoreTiesThanItWouldHold() {
+        publish("insert", 1, 250_001, 20);
+        publish("insert", 250_001, 250_003, 30);
+
+        Scan scan = plan(new ScanRequest(
+                        TABLE, false, List.of(AMOUNT), Filter.TRUE, new TopN(AMOUNT, true, true, 5), List.of()))
+                .getFirst();
+
+        assertThat(Scans.tally(Scans.rows(scan)))
+                .isEqualTo(Map.of(List.of(number(20)), 250_000L, List.of(number(30)), 2L));
+    }
+
+    @Test
     void pruningFindsTheRightFilesAmongMany() {
         for (int batch = 1; batch <= 100; batch++) {
             written.begin();
