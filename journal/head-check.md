@@ -35,10 +35,10 @@ They are single runs on a shared 32-core AMD EPYC. The first two rows and the la
 | Every 10 ms, at 1,000 reads/s | 49 ms | 81 ms | 427 |
 | Every 10 ms, without the floor check (unsafe) | 24 ms | 51 ms | 192 |
 
-The plain shared check would have used up the whole target of 250 ms. The interval is the setting `query.head_check_interval`. At S3's list price, 100 GETs a second cost $3.46 a day,
+The plain shared check would have used up the whole target of 250 ms. The interval is the setting `query.head_check_interval`. These runs leave out what the requests cost the store. At S3's list price, 100 GETs a second cost $3.46 a day,
 so a deployment that does not need the last 50 ms should raise it.
 
-We first left the early start out, reasoning that the reads whose position moves are more than 1% and so set the 99th percentile either way. That ignores the queries' own tail: on a busy machine the two broad panels
+We first left the early start out (commit f272fa1 has none), reasoning that the reads whose position moves are more than 1% and so set the 99th percentile either way. That ignores the queries' own tail: on a busy machine the two broad panels
 outlast the second step. On the replay that `pending-rows.md` describes, at an interval of 10 ms and a load of 100, p99 was 210 ms without the early start and 153 ms with it, side by side, for 0.2 more cores.
 That second node also had a change that fetches pending segments sooner after a cold start, which was over before the measuring began.
 

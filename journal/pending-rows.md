@@ -55,6 +55,8 @@ We did not reach 735M rows. Beyond the caches, a node holds a description of eac
 Random UUID keys were the worst variant, through the join of 50,000 shipments to their invoices, which no statistics can prune. Three changes were made for it: reading the newest files first and stopping once every key is found;
 a hash table of the keys; and a bit set in front of that table, small enough for the processor's cache. The last took that panel's median from 223 to 74 ms and the node from 4.4 to 2.8 cores (50M rows, one run after the other).
 
+With 90% amendments the node needed 1.8 cores (50M rows), a third of its Java time going to masks. Amendments spread over all history, and 1,000 tables, were not measured here.
+
 ZGC did not help under this load (p99 273 ms, against 151 ms with G1 beside it). That deserves another look on a quiet machine.
 
 A top-N scan first held all rows that tie with its last, which is the whole table when it sorts by a column with few values. It now streams them past 100,000.
