@@ -154,6 +154,9 @@ public final class StoreNode implements Node {
         if (vote.serving()) {
             heartbeat.failure().ifPresent(cause -> problems.add("It cannot reach the namespace. " + cause));
         }
+        if (vote.serving() && connected && !upkeep.hasAudited()) {
+            problems.add("It is comparing its disk with the namespace, and fetching the copies that it lacks.");
+        }
         upkeep.problem().ifPresent(problems::add);
         disk.problem().ifPresent(problems::add);
         Map<String, Number> gauges = new HashMap<>(vote.gauges());

@@ -57,6 +57,8 @@ public record OneFailedNode(Duration phase, List<Role> roles, List<Fault> faults
 
     private void fail(Cluster cluster, String node, Fault fault) {
         long end = Micros.now() + Micros.of(phase);
+        // The fault makes commits stale that were acknowledged just before it, and those must count in its own phase.
+        Environment.SYSTEM.sleep(phase.dividedBy(10));
         if (fault == Fault.PAUSE) {
             cluster.freeze(node, true);
             Environment.SYSTEM.sleep(phase.dividedBy(2));

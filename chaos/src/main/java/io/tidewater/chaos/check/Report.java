@@ -49,10 +49,12 @@ public final class Report {
         List<Transaction> transactions = history.all(Transaction.class);
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("seed", history.setup().seed());
-        summary.put("faults", faults.size());
-        summary.put("faults_by_kind", tally(faults, Injected::fault));
-        summary.put("faults_in_giant_transaction", struckDuring(faults, transactions, Table.BULK));
-        summary.put("faults_in_ddl", struckDuring(faults, transactions, Table.SHIFTING));
+        if (history.setup().faultsRecorded()) {
+            summary.put("faults", faults.size());
+            summary.put("faults_by_kind", tally(faults, Injected::fault));
+            summary.put("faults_in_giant_transaction", struckDuring(faults, transactions, Table.BULK));
+            summary.put("faults_in_ddl", struckDuring(faults, transactions, Table.SHIFTING));
+        }
         summary.put("transactions", tally(transactions, Transaction::outcome));
         summary.put(
                 "reads", tally(history.all(Read.class), read -> read.session().database()));

@@ -41,6 +41,8 @@ public final class Upkeep {
     private volatile boolean audited;
     private volatile @Nullable String unmended;
     private volatile long unmendedAt;
+    private boolean holdsAllListed;
+    private int shardsAudited;
     private int nextShard;
     /** Starts anywhere, so that frequent restarts do not always scrub the same copies. */
     private BlobId scrubbedThrough = new BlobId(UUID.randomUUID(), 0);
@@ -94,8 +96,20 @@ public final class Upkeep {
         scrub();
     }
 
-    /** The disk may be old or empty, so it may lack what the namespace lists, and hold what it does not. */
+    /**
+     * The disk may be old or empty, so it may lack what the namespace lists, and hold what it does not. Progress
+     * outlasts a failed request, or a namespace that times out now and then would never let the audit end.
+     */
     private void audit() throws IOException {
+        holdsAllListed = holdsAllListed || fetchMissing();
+        while (holdsAllListed && shardsAudited < Disk.SHARDS) {
+            sweep(shardsAudited);
+            shardsAudited++;
+        }
+        audited = holdsAllListed;
+    }
+
+    private boolean fetchMissing() throws IOException {
         boolean complete = true;
         List<Placement> page = namespace.holdings(self, BlobId.FIRST, PAGE).placements();
         while (!page.isEmpty()) {
@@ -108,10 +122,7 @@ public final class Upkeep {
                     .allMatch(placement -> disk.hasFile(placement.object().blob()));
             page = namespace.holdings(self, last(page), PAGE).placements();
         }
-        for (int shard = 0; complete && shard < Disk.SHARDS; shard++) {
-            sweep(shard);
-        }
-        audited = complete;
+        return complete;
     }
 
     private void move() throws IOException {
