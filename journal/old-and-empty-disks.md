@@ -38,7 +38,7 @@ Each rule was removed in turn.
 | rule removed | test that fails |
 |---|---|
 | Waiting for a floor | `twoWipedMembersWaitForTheOneThatHasTheLog`, `anOldDiskAndALaggardDoNotOutvoteTheOnlyCompleteLog` |
-| The quorum round | `onlyAdmittedPeersThatKnowNoLaterTermConfirmALeader`. It was added because the older test passed without the round: Ratis had stepped down by then. |
+| The quorum round | `onlyAdmittedPeersThatKnowNoLaterTermConfirmALeader`. It was added because the older test passed without the round: Ratis had stepped down by then. It checks the round alone, so `aLeaderThatCanStillCommitConfirmsNothingWithoutAQuorumRound` checks that `confirm` waits for it. |
 | Replacing the sender | None. See above. |
 
 ## Bugs
@@ -50,6 +50,20 @@ Each rule was removed in turn.
   admission. The gate now compares them on each append.
 - **A crash while Ratis swaps snapshots leaves none,** beside a purged log, and the member would wait for ever for its first entry. Found
   by reading Ratis's source. It now counts as a damaged snapshot.
+
+A later review of the code found four more. Each has a test that failed before its fix.
+
+- **A lone source node could vouch for its own old disk.** With no floor to reach, it counted as caught up once elected, in the middle of
+  replaying its log. The source takes entries applied after that moment for news, and old entries say that the history was checked. It
+  could so have taken writes before comparing itself with the metalog. A lone member has now caught up only with an entry of its own term.
+- **One flipped bit in a record's length cut a lone member's log in silence.** Ratis takes a length that points past the end of the file
+  for a torn write, and starts without an error, so our repair never ran. We now scan the open segment first, and a record is torn only
+  if no sound record follows it before the hole.
+- **A cut log is not always just an old disk.** A snapshot's state is newer than its label. If the log is cut between the two and nobody
+  else has those entries, new ones take their indexes, and are passed over as already applied. A snapshot's name now says how far its
+  state reaches, and a member stops at an entry of a later term within that reach. `--accept-data-loss` cannot help there: rows cannot be un-applied.
+- **A query could be answered from a restored state,** if its thread stalled between the quorum round and the lookup while the replica
+  restarted. The leadership is now checked again after the lookup.
 
 ## The price
 

@@ -31,6 +31,9 @@ final class DiskRepair {
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     private static final byte[] HEADER = {'R', 'a', 'f', 't', 'L', 'o', 'g', '1'};
     private static final int SECTOR_BYTES = 512;
+    private static final int MAX_LENGTH_BYTES = 4;
+    /** The first byte of every entry. */
+    private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
     /** @param lastIndex -1 for the segment that was still being written */
     private record Segment(Path file, long firstIndex, long lastIndex) {
@@ -39,7 +42,7 @@ final class DiskRepair {
         }
     }
 
-    /** The sound start of a segment, and where the record after it claims to end. */
+    /** The sound start of a segment, and where the record after it claims to end, which may be past the file. */
     private record Scan(int records, int soundBytes, int badRecordEnd) {}
 
     private final Path storage;
@@ -50,6 +53,14 @@ final class DiskRepair {
         this.storage = RatisSettings.storage(config);
         this.aside = config.directory().resolveSibling("consensus.discarded");
         this.mayLoseEntries = acceptsLoss || config.members().size() > 1;
+    }
+
+    /** Ratis would drop, without a word, a record whose length points past the end of the file, and all after it. */
+    void checkOpenSegment() throws IOException {
+        List<Segment> segments = segments();
+        if (!segments.isEmpty() && segments.getLast().isOpen()) {
+            cutIfDamaged(segments.getLast(), List.of());
+        }
     }
 
     /** Returns whether it found and removed damage that could explain why Ratis did not start. */
@@ -140,24 +151,28 @@ final class DiskRepair {
         return true;
     }
 
-    /** After the header, each record is a varint length, an entry, and the CRC32C of both. */
     private static Scan scan(byte[] bytes) throws IOException {
         if (bytes.length < HEADER.length
                 || !ByteBuffer.wrap(bytes, 0, HEADER.length).equals(ByteBuffer.wrap(HEADER))) {
-            return new Scan(0, 0, Math.min(bytes.length, HEADER.length));
+            return new Scan(0, 0, HEADER.length);
         }
+        return scanFrom(bytes, HEADER.length);
+    }
+
+    /** Each record is a varint length, an entry, and the CRC32C of both. */
+    private static Scan scanFrom(byte[] bytes, int first) throws IOException {
         int records = 0;
-        int start = HEADER.length;
+        int start = first;
         while (start < bytes.length && bytes[start] != 0) {
             var input = CodedInputStream.newInstance(bytes, start, bytes.length - start);
             long end;
             try {
                 end = Integer.toUnsignedLong(input.readRawVarint32()) + start + input.getTotalBytesRead();
             } catch (InvalidProtocolBufferException _) {
-                break;
+                return new Scan(records, start, input.isAtEnd() ? bytes.length + 1 : start + 1);
             }
             if (end + Integer.BYTES > bytes.length) {
-                return new Scan(records, start, bytes.length);
+                return new Scan(records, start, bytes.length + 1);
             }
             var checksum = new CRC32C();
             checksum.update(bytes, start, (int) end - start);
@@ -170,11 +185,31 @@ final class DiskRepair {
         return new Scan(records, start, Math.min(bytes.length, start + 1));
     }
 
-    /** A crash leaves whole sectors of a record unwritten, and unwritten space reads as zeros. */
-    private static boolean looksTorn(byte[] bytes, Scan scan) {
+    /**
+     * A crash leaves whole sectors of a record unwritten, which read as zeros, or ends the file within it. A damaged
+     * length can reach as far, but then sound records follow before that place.
+     */
+    private static boolean looksTorn(byte[] bytes, Scan scan) throws IOException {
         int start = scan.soundBytes();
-        for (int sector = start - start % SECTOR_BYTES; sector < scan.badRecordEnd(); sector += SECTOR_BYTES) {
+        for (int sector = start - start % SECTOR_BYTES;
+                sector < Math.min(scan.badRecordEnd(), bytes.length);
+                sector += SECTOR_BYTES) {
             if (isZero(bytes, Math.max(sector, start), Math.min(sector + SECTOR_BYTES, bytes.length))) {
+                return !hasSoundRecord(bytes, start + 1, sector);
+            }
+        }
+        return scan.badRecordEnd() > bytes.length && !hasSoundRecord(bytes, start + 1, bytes.length);
+    }
+
+    private static boolean hasSoundRecord(byte[] bytes, int from, int to) throws IOException {
+        for (int start = from; start < to; start++) {
+            int lengthEnd = start;
+            while (lengthEnd < Math.min(to, start + MAX_LENGTH_BYTES) && bytes[lengthEnd] < 0) {
+                lengthEnd++;
+            }
+            if (lengthEnd + 1 < to
+                    && bytes[lengthEnd + 1] == TERM_TAG
+                    && scanFrom(bytes, start).records() > 0) {
                 return true;
             }
         }

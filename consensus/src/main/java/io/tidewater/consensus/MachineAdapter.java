@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -119,7 +120,7 @@ final class MachineAdapter extends BaseStateMachine {
         LogEntryProto logged = transaction.getLogEntry();
         Entry entry = toEntry(logged);
         synchronized (applying) {
-            endLeadershipBefore(logged.getTerm());
+            beforeApplying(logged.getTerm(), logged.getIndex());
             byte[] result = entry == null || entry.index() <= restoredIndex ? new byte[0] : applyOrStop(entry);
             advance(logged.getTerm(), logged.getIndex(), logged.getSerializedSize());
             return CompletableFuture.completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
@@ -139,7 +140,7 @@ final class MachineAdapter extends BaseStateMachine {
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
         synchronized (applying) {
-            endLeadershipBefore(term);
+            beforeApplying(term, index);
             advance(term, index, 0);
             reconcileLeadership();
         }
@@ -190,9 +191,15 @@ final class MachineAdapter extends BaseStateMachine {
         }
     }
 
-    private void endLeadershipBefore(long term) {
+    private void beforeApplying(long term, long index) {
         if (term > lastLedTerm) {
             endLeadership();
+        }
+        try {
+            snapshots.beforeApplying(new LogPosition(term, index));
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw new UncheckedIOException(e);
         }
     }
 

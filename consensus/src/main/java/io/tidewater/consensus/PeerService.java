@@ -57,8 +57,21 @@ final class PeerService {
             case STATUS -> CompletableFuture.completedFuture(Json.bytes(status.get()));
             case VOUCH -> leadership().vouch().thenApply(Json::bytes);
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
-            case QUERY -> leadership().confirm().thenApplyAsync(_ -> machine.query(request), QUERIES);
+            case QUERY -> query(leadership(), request);
         };
+    }
+
+    /** The state goes back when the replica restarts, which it does only once the leadership has ended. */
+    private CompletableFuture<byte[]> query(TermLeadership leadership, byte[] request) {
+        return leadership
+                .confirm()
+                .thenApplyAsync(
+                        _ -> {
+                            byte[] answer = machine.query(request);
+                            leadership.requireActive();
+                            return answer;
+                        },
+                        QUERIES);
     }
 
     private TermLeadership leadership() throws NotLeaderException {

@@ -237,9 +237,14 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     }
 
     boolean hasCaughtUp() {
-        Floor floor = admission.floor();
+        if (division().getInfo().getLeaderId() == null) {
+            return false;
+        }
+        // A lone member has learnt no floor, and its whole log lies before the entry that opens its term.
+        Floor floor = config.others().isEmpty()
+                ? new Floor(division().getInfo().getCurrentTerm(), LogPosition.EMPTY)
+                : admission.floor();
         return floor != null
-                && division().getInfo().getLeaderId() != null
                 && adapter.applied().reaches(floor.log())
                 && adapter.applied().term() >= floor.term();
     }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
@@ -98,6 +99,11 @@ public final class Replica implements AutoCloseable {
                         status.leading(), status.leader(), status.term(), status.appliedIndex(), List.of(problem));
     }
 
+    @VisibleForTesting
+    PeerChannels peers() {
+        return peers;
+    }
+
     private Optional<RatisRun> current() {
         return Optional.ofNullable(run);
     }
@@ -108,6 +114,7 @@ public final class Replica implements AutoCloseable {
         // Ratis reports a taken port only after it has loaded the log, and then leaves threads behind.
         Listening.requirePossible(config.self().host(), config.self().peerPort());
         var repair = new DiskRepair(config, acceptsLoss);
+        repair.checkOpenSegment();
         while (true) {
             RatisRun started = null;
             try {

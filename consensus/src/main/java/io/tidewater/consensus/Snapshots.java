@@ -25,7 +25,8 @@ import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine's snapshots, each a directory named for its label, {@code term_index}.
+ * The state machine's snapshots, each a directory named {@code reach-label}, both as {@code term_index}. The reach is
+ * the newest entry that its state may hold.
  *
  * <p>A label is usually older than the state beside it: it stays below {@link StateMachine#oldestNeededIndex}. Ratis
  * sends a laggard the snapshot and then all entries after the label, so the laggard ends up with the held log too.
@@ -44,6 +45,7 @@ final class Snapshots implements StateMachineStorage {
     private final Object writing = new Object();
     private final Deque<Mark> marks = new ArrayDeque<>();
     private volatile @Nullable SnapshotInfo latest;
+    private volatile LogPosition reach = LogPosition.EMPTY;
     private boolean suspended;
     private long appliedBytes;
     private long markedBytes;
@@ -61,7 +63,7 @@ final class Snapshots implements StateMachineStorage {
         synchronized (writing) {
             Files.createDirectories(directory);
             Optional<Path> newest = children(directory).stream()
-                    .filter(child -> child.getFileName().toString().matches("\\d+_\\d+"))
+                    .filter(child -> child.getFileName().toString().matches("[\\d_-]+"))
                     .max(Comparator.comparing(Snapshots::label));
             if (newest.isPresent()) {
                 for (Path file : files(newest.get())) {
@@ -72,6 +74,7 @@ final class Snapshots implements StateMachineStorage {
                 sync(newest.get());
                 publish(newest.get());
             }
+            reach = newest.map(snapshot -> positions(snapshot).getFirst()).orElse(LogPosition.EMPTY);
             FileUtils.deleteFully(staging);
             synchronized (marks) {
                 marks.clear();
@@ -86,6 +89,20 @@ final class Snapshots implements StateMachineStorage {
     void suspend() {
         synchronized (writing) {
             suspended = true;
+        }
+    }
+
+    /**
+     * A log that was cut, or left incomplete by an accepted loss, can end before the snapshot's state does. New entries
+     * then take the indexes of lost ones, and the state machine would pass them over.
+     */
+    void beforeApplying(LogPosition entry) throws IOException {
+        if (entry.index() > reach.index()) {
+            reach = entry;
+        } else if (entry.term() > reach.term()) {
+            throw new IOException(("Its snapshot holds entries up to %d that the log has lost. Restore its disk, or if"
+                            + " another member serves, start it on an empty folder.")
+                    .formatted(reach.index()));
         }
     }
 
@@ -111,8 +128,7 @@ final class Snapshots implements StateMachineStorage {
             Files.createDirectories(staging);
             machine.writeSnapshot(written);
             sync(written);
-            Path named = directory.resolve(
-                    mark.position().term() + "_" + mark.position().index());
+            Path named = directory.resolve(name(reach) + "-" + name(mark.position()));
             publish(Files.move(written, named));
             synchronized (marks) {
                 labelledBytes = mark.bytes();
@@ -158,9 +174,19 @@ final class Snapshots implements StateMachineStorage {
         FileUtils.deleteFully(snapshot);
     }
 
+    private static String name(LogPosition position) {
+        return position.term() + "_" + position.index();
+    }
+
     private static LogPosition label(Path snapshot) {
-        String[] parts = snapshot.getFileName().toString().split("_", 2);
-        return new LogPosition(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+        return positions(snapshot).getLast();
+    }
+
+    private static List<LogPosition> positions(Path snapshot) {
+        return Stream.of(snapshot.getFileName().toString().split("-", 2))
+                .map(position -> position.split("_", 2))
+                .map(parts -> new LogPosition(Long.parseLong(parts[0]), Long.parseLong(parts[1])))
+                .toList();
     }
 
     /** Skips hard links to the last snapshot's files: each sync flushes the disk, which the log is waiting for. */

@@ -158,11 +158,11 @@ final class TermLeadership implements Leadership {
                 reads.add(new Read(committed, applied));
             }
         }
-        return quorum.request().thenCombine(applied, (_, _) -> null).thenAccept(_ -> requireOwnVote());
+        // This member is part of the majority too.
+        return quorum.request().thenCombine(applied, (_, _) -> null).thenAccept(_ -> requireActive());
     }
 
-    /** This member is part of the majority too. */
-    private void requireOwnVote() {
+    void requireActive() {
         if (!active || division.getInfo().getCurrentTerm() != term) {
             throw new CompletionException(ended(false));
         }

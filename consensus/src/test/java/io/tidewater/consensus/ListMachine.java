@@ -19,6 +19,8 @@ final class ListMachine implements StateMachine {
     volatile long hold = Long.MAX_VALUE;
     volatile boolean restoredSnapshot;
     volatile boolean failNextApply;
+    volatile Runnable beforeApply = () -> {};
+    volatile Runnable beforeQuery = () -> {};
 
     synchronized List<String> words() {
         return List.copyOf(words);
@@ -47,17 +49,23 @@ final class ListMachine implements StateMachine {
 
     @Override
     public synchronized byte[] apply(Entry entry) throws IOException {
+        beforeApply.run();
         if (failNextApply) {
             failNextApply = false;
             throw new IOException("No space left on device");
         }
         index = entry.index();
         words.add(word(entry));
-        return query(new byte[0]);
+        return count();
     }
 
     @Override
     public synchronized byte[] query(byte[] request) {
+        beforeQuery.run();
+        return count();
+    }
+
+    private byte[] count() {
         return Integer.toString(words.size()).getBytes(UTF_8);
     }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,6 +217,84 @@ class RecoveryTest {
             group.acknowledged.subList(5, 9).clear();
             group.start(0, true);
             group.awaitAgreement();
+        }
+    }
+
+    /** Ratis takes a length that points past the end of the file for a torn write, and drops all that follows. */
+    @ParameterizedTest(name = "{0} preallocated bytes")
+    @ValueSource(ints = {0, 4096})
+    void aLoneMemberDoesNotTakeADamagedLengthForATornWrite(int zeros) throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            group.write(5);
+            group.close();
+            Path log = group.files(0, "log_inprogress").getFirst();
+            byte[] bytes = Files.readAllBytes(log);
+            int firstRecord = "RaftLog1".length();
+            int secondRecord = firstRecord + 1 + bytes[firstRecord] + Integer.BYTES;
+            bytes[secondRecord + 1] ^= 0x40; // 8 KiB longer.
+            Files.write(log, Arrays.copyOf(bytes, bytes.length + zeros));
+
+            assertThatThrownBy(() -> group.start(0)).hasMessageContainingAll("is damaged", "--accept-data-loss");
+        }
+    }
+
+    @Test
+    void aLoneMemberCutsARecordThatTheFileEndsIn() throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            group.write(5);
+            group.close();
+            Path log = group.files(0, "log_inprogress").getFirst();
+            byte[] bytes = Files.readAllBytes(log);
+            Files.write(log, Arrays.copyOf(bytes, bytes.length - 100));
+            group.acknowledged.removeLast(); // As if the power had failed before the last sync.
+            group.startAll();
+        }
+    }
+
+    /** The source takes what is applied after that for news, and so for proof that its disk is not an old one. */
+    @Test
+    void aLoneMemberHasNotCaughtUpWhileItReplaysItsLog() throws IOException {
+        var replaying = new CompletableFuture<Void>();
+        var goOn = new CompletableFuture<Void>();
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            group.write(5);
+            group.close();
+            group.beforeApply = () -> {
+                replaying.complete(null);
+                goOn.join();
+            };
+            group.start(0);
+            until("the replay has begun", replaying::isDone);
+            List<String> problems = group.replicas[0].status().problems();
+            goOn.complete(null);
+
+            assertThat(problems).singleElement().asString().contains("catching up");
+            group.awaitAgreement();
+        }
+    }
+
+    /** New entries would take the indexes of lost ones, and be acknowledged without being applied. */
+    @Test
+    void aMemberWhoseSnapshotHoldsEntriesThatTheLogHasLostDoesNotLead() throws IOException {
+        try (var group = new TestGroup(directory, 1, OFTEN)) {
+            group.hold = 0;
+            group.startAll();
+            group.write(100);
+            group.machines[0].hold = 85;
+            until("there is a snapshot", () -> group.hasSnapshotAfter(0, 0));
+            group.close();
+            Path log = group.files(0, "log_inprogress").getFirst();
+            TestNodes.flipBit(log, (int) Files.size(log) - 3 * TestGroup.ENTRY_BYTES);
+            group.start(0, true);
+
+            until("it has led or stopped", () -> {
+                ReplicaStatus status = group.replicas[0].status();
+                assertThat(status.leading()).isFalse();
+                return String.join(" ", status.problems()).contains("that the log has lost");
+            });
         }
     }
 

@@ -102,6 +102,37 @@ class ReplicaTest {
         }
     }
 
+    /** Only the quorum check's own connections are cut, so Ratis has no reason to step down. */
+    @Test
+    void aLeaderThatCanStillCommitConfirmsNothingWithoutAQuorumRound() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            Replica leader = group.replicas[group.leader()];
+            Leadership leadership = leader.leadership().orElseThrow();
+            leader.peers().close();
+
+            assertThatThrownBy(() -> leadership.confirm().join())
+                    .cause()
+                    .isInstanceOf(NotLeaderException.class)
+                    .hasMessageContaining("No majority confirms");
+            assertThat(leadership.append(TestGroup.entry("word")).join().index())
+                    .isPositive();
+        }
+    }
+
+    /** A replica that has lost the lead may have gone back to its snapshot. */
+    @Test
+    void aQueryThatOutlastsTheLeadershipGetsNoAnswer() throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY);
+                var channels = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
+            group.startAll();
+            group.machines[0].beforeQuery = group.leadership()::resign;
+            var reply =
+                    channels.call(group.group.members().getFirst(), PeerRpc.QUERY, new byte[0], Duration.ofSeconds(60));
+            assertThatThrownBy(reply::join).hasMessageContaining("no longer leads");
+        }
+    }
+
     @Test
     void queriesThatShareQuorumChecksDoNotCancelEachOther() throws IOException {
         try (var group = new TestGroup(directory, 3, RARELY);
