@@ -1,13 +1,20 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Environment;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.stream.SlotReader;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +121,27 @@ class RecoveryTest extends OnEachVersion {
         rig.sql(
                 "INSERT INTO history SELECT i, 0 FROM generate_series(1, 300000) i; ALTER TABLE history ADD m int; INSERT INTO history VALUES (0, 1, 2)");
         rig.assertDigestsMatch();
+    }
+
+    /** Nothing holds the slot while capture changes over from a catch-up, and PostgreSQL would skip ahead in silence. */
+    @Test
+    void aSlotThatMovedJustBeforeTheStreamBeganIsNotRead() throws Exception {
+        rig.sql("CREATE TABLE history (id int, n int)");
+        rig.start();
+        rig.stopCapture();
+        long from;
+        try (Link link = Database.of(rig.config()).connect()) {
+            from = Slot.createAnew(link);
+            rig.sql("INSERT INTO history VALUES (1, 0)");
+            Slot.createAnew(link);
+        }
+        rig.sql("INSERT INTO history VALUES (2, 0)");
+        try (var reader = new SlotReader(rig.config(), from, true)) {
+            reader.start();
+            assertThatThrownBy(() -> Eventually.until(
+                            "the stream brings something", () -> reader.queue().poll(Duration.ZERO) != null))
+                    .isInstanceOf(ResumeRequest.class);
+        }
     }
 
     @Test

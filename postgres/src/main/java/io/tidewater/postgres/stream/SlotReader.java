@@ -3,6 +3,7 @@ package io.tidewater.postgres.stream;
 import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
+import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
@@ -73,8 +74,9 @@ public final class SlotReader implements AutoCloseable {
                 }
                 Slot.findUnused(control);
                 try (Link replication = links.connectForReplication(STREAM_OPTIONS)) {
-                    new LiveStream(replication, queue.lastCommit(), binary, confirmed::get)
-                            .readInto(queue, () -> isFarBehind(control));
+                    var stream = new LiveStream(replication, queue.lastCommit(), binary, confirmed::get);
+                    requireNoGap(control);
+                    stream.readInto(queue, () -> isFarBehind(control));
                 }
             }
         } catch (SQLException e) {
@@ -85,6 +87,18 @@ public final class SlotReader implements AutoCloseable {
             queue.fail(e);
         } catch (Error e) {
             queue.fail(new IllegalStateException("Cannot receive the replication stream", e));
+        }
+    }
+
+    /**
+     * Anyone can move or replace the slot until a stream holds it. PostgreSQL then starts where the slot stands, and
+     * does not say so.
+     */
+    private void requireNoGap(Link control) {
+        if (Slot.find(control)
+                .filter(slot -> slot.confirmed() <= queue.lastCommit())
+                .isEmpty()) {
+            throw new ResumeRequest("the replication slot has moved past commits that were not read");
         }
     }
 
