@@ -81,6 +81,8 @@ for _ in range(2):
         "invoices": lines(engine.rows("invoices")),
         "newest": lines(engine.rows("shipments", where=f"id >= {newest}")),
         "kinds": lines(engine.rows("kinds")),
+        "rates": lines(engine.rows("rates", "id,factor")),
+        "open_ended": lines(engine.rows("rates", "id", "cap > 100")),
         "feed": lines(engine.rows("kinds$changes", "s,_op")),
         "positions": [seen, engine.position("invoices"), engine.position("kinds")],
     }

@@ -8,11 +8,13 @@ import io.tidewater.table.schema.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
@@ -26,6 +28,9 @@ final class IcebergValues {
     /** Engines disagree on how NaN, the two zeros and UUIDs sort, so these columns get no bounds. */
     private static final Set<Type.TypeID> UNBOUNDED = Set.of(Type.TypeID.FLOAT, Type.TypeID.DOUBLE, Type.TypeID.UUID);
 
+    private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+    private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+
     private IcebergValues() {}
 
     /** Every field is optional, since files also hold deletes, which are null outside their key. */
@@ -35,10 +40,47 @@ final class IcebergValues {
                     Types.NestedField.Builder field = Types.NestedField.optional(column.name())
                             .withId(column.id())
                             .ofType(type(column.type()));
-                    column.initialDefault().ifPresent(value -> field.withInitialDefault(literal(column.type(), value)));
+                    column.initialDefault()
+                            .map(value -> schemaDefault(column.type(), value))
+                            .ifPresent(value -> field.withInitialDefault(literal(column.type(), value)));
                     return field.build();
                 })
                 .toList());
+    }
+
+    /**
+     * The nearest default that a schema can have: its JSON has no NaN or infinity, and PyIceberg wants four-digit years.
+     * Where that is another value, a partition gives the true one, and this serves only PyIceberg's filters on columns
+     * that it does not return.
+     */
+    static Value schemaDefault(ColumnType type, Value value) {
+        if (!(value instanceof Value.OfLong(long number))) {
+            return value;
+        }
+        long day = TimeUnit.DAYS.toMicros(1);
+        return new Value.OfLong(
+                switch (type.kind()) {
+                    case REAL -> finite(number, Float.MAX_VALUE);
+                    case DOUBLE -> finite(number, Double.MAX_VALUE);
+                    case DATE -> Math.clamp(number, FIRST_DAY, LAST_DAY);
+                    case TIMESTAMP, TIMESTAMPTZ -> Math.clamp(number, FIRST_DAY * day, (LAST_DAY + 1) * day - 1);
+                    default -> number;
+                });
+    }
+
+    private static long finite(long bits, double limit) {
+        double number = Double.longBitsToDouble(bits);
+        return Double.doubleToLongBits(Double.isNaN(number) ? limit : Math.clamp(number, -limit, limit));
+    }
+
+    /** A value of a {@code long} column in the form that a partition holds. */
+    static Object partitionValue(ColumnType type, Value value) {
+        long number = ((Value.OfLong) value).number();
+        return switch (type.kind()) {
+            case REAL -> Float.valueOf((float) Double.longBitsToDouble(number));
+            case DOUBLE -> Double.valueOf(Double.longBitsToDouble(number));
+            default -> literal(type, value).value();
+        };
     }
 
     static Metrics metrics(DataFile file, List<Column> columns) {

@@ -2,8 +2,10 @@ package io.tidewater.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Commit;
@@ -26,16 +28,19 @@ import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
@@ -50,6 +55,7 @@ final class TableDerivation {
     private static final int FORMAT_VERSION = 3;
     private static final MetricsReporter SILENT = _ -> {};
     private static final int DELETE_VECTOR_CACHE_BYTES = 1 << 20;
+    private static final int FIRST_PARTITION_FIELD = 1000;
     private static final int PARALLEL_READS = 32;
 
     /** @param commit for a chunk of a large transaction, which lacks its position and commit time */
@@ -77,7 +83,13 @@ final class TableDerivation {
     }
 
     IcebergTable derive(UUID mirror, String location) throws IOException {
-        var draft = new DraftTable(emptyTable(mirror, location), state.version());
+        List<Part> parts = feed ? feedParts() : targetParts();
+        List<List<Column>> specs = Stream.concat(
+                        Stream.of(List.<Column>of()),
+                        parts.stream().map(part -> List.copyOf(constants(part).keySet())))
+                .distinct()
+                .toList();
+        var draft = new DraftTable(emptyTable(mirror, location, specs), state.version());
         var iceberg = new BaseTable(draft, table.schema().name(), SILENT);
         RowDelta snapshot = iceberg.newRowDelta()
                 .set("tidewater.position", Long.toString(state.applied().position()));
@@ -91,15 +103,15 @@ final class TableDerivation {
                         .operationId("deletes")
                         .build(),
                 _ -> null);
-        for (Part part : feed ? feedParts() : targetParts()) {
+        for (Part part : parts) {
             String path = "%s/data/%d.parquet".formatted(location, files.size());
             files.put(path, part.content());
-            PartitionSpec spec = draft.current().spec(part.commit().isPresent() ? 1 : 0);
+            Map<Column, Value> constants = constants(part);
+            List<Column> partitioned = List.copyOf(constants.keySet());
+            PartitionSpec spec = draft.current().spec(specs.indexOf(partitioned));
             var partition = new PartitionData(spec.partitionType());
-            part.commit().ifPresent(commit -> {
-                partition.set(0, commit.position());
-                partition.set(1, commit.timeMicros());
-            });
+            constants.forEach((column, value) ->
+                    partition.set(partitioned.indexOf(column), IcebergValues.partitionValue(column.type(), value)));
             List<Column> described = part.commit().isPresent() ? table.schema().columns() : columns;
             snapshot.addRows(DataFiles.builder(spec)
                     .withPath(path)
@@ -122,7 +134,42 @@ final class TableDerivation {
         return new IcebergTable(draft.current(), metadataLocation, files);
     }
 
-    private TableMetadata emptyTable(UUID mirror, String location) {
+    /** The columns that a file lacks and the schema cannot supply. Iceberg reads them from an identity partition. */
+    private Map<Column, Value> constants(Part part) {
+        Map<Column, Value> constants = new LinkedHashMap<>();
+        for (Column column : columns) {
+            column.initialDefault()
+                    .filter(value ->
+                            !IcebergValues.schemaDefault(column.type(), value).equals(value)
+                                    && !part.file().has(column))
+                    .ifPresent(value -> constants.put(column, value));
+        }
+        part.commit().ifPresent(commit -> {
+            constants.put(ChangeColumns.POSITION, new Value.OfLong(commit.position()));
+            constants.put(ChangeColumns.COMMIT_TIME, new Value.OfLong(commit.timeMicros()));
+        });
+        return constants;
+    }
+
+    /** A column must have the same field id in every spec, which Iceberg's builder cannot arrange. */
+    private PartitionSpec identitySpec(Schema schema, int id, List<Column> partitioned) {
+        var fields = partitioned.stream()
+                .map(column -> Map.of(
+                        "name",
+                        column.name(),
+                        "transform",
+                        "identity",
+                        "source-id",
+                        column.id(),
+                        "field-id",
+                        FIRST_PARTITION_FIELD + columns.indexOf(column)))
+                .toList();
+        return PartitionSpecParser.fromJson(
+                schema, Json.MAPPER.<JsonNode>valueToTree(Map.of("spec-id", id, "fields", fields)));
+    }
+
+    /** @param specs the columns of each partition spec, the first of them without any */
+    private TableMetadata emptyTable(UUID mirror, String location, List<List<Column>> specs) {
         Schema schema = IcebergValues.schema(columns);
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
                 .assignUUID(UUID.nameUUIDFromBytes(
@@ -132,12 +179,8 @@ final class TableDerivation {
                 .setCurrentSchema(schema, schema.highestFieldId())
                 .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
                 .setDefaultSortOrder(SortOrder.unsorted());
-        if (feed) {
-            // Iceberg reads a column that a file lacks from the file's identity partition.
-            builder.addPartitionSpec(PartitionSpec.builderFor(schema)
-                    .identity(ChangeColumns.POSITION.name())
-                    .identity(ChangeColumns.COMMIT_TIME.name())
-                    .build());
+        for (int id = 1; id < specs.size(); id++) {
+            builder.addPartitionSpec(identitySpec(schema, id, specs.get(id)));
         }
         return builder.discardChanges().build();
     }

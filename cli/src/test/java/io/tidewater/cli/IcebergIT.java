@@ -50,6 +50,8 @@ class IcebergIT {
             update(source, """
                     CREATE TABLE shipments (id integer PRIMARY KEY, state text, obsolete text);
                     CREATE TABLE invoices (id integer PRIMARY KEY, total numeric(8,2));
+                    CREATE TABLE rates (id integer PRIMARY KEY);
+                    INSERT INTO rates VALUES (1);
                     CREATE TABLE kinds (id uuid PRIMARY KEY, b boolean, s smallint, r real, n numeric(30,4), y bytea, d date, t timestamp, z timestamptz);
                     INSERT INTO kinds VALUES ('00000000-0000-0000-0000-000000000001', NULL, 1, NULL, NULL, NULL, NULL, NULL, NULL);
                     TRUNCATE kinds;
@@ -65,6 +67,9 @@ class IcebergIT {
                 rows(applied, "SELECT 1");
             }
             update(source, """
+                    ALTER TABLE rates ADD factor real DEFAULT 'NaN', ADD valid_to date DEFAULT 'infinity',
+                      ADD cap double precision DEFAULT 'Infinity';
+                    INSERT INTO rates VALUES (2, 0.5, '2027-01-04', 1);
                     ALTER TABLE shipments DROP COLUMN obsolete;
                     ALTER TABLE shipments RENAME COLUMN state TO status;
                     ALTER TABLE shipments ADD COLUMN priority integer DEFAULT 3;
@@ -123,6 +128,8 @@ class IcebergIT {
             assertThat(texts(read.get("kinds")))
                     .containsExactly(
                             "ffffffff-0000-0000-0000-000000000002|True|-7|0.5|-12345678901234567890.1234|6869|1969-07-20|1969-07-20 20:17:40.000001|2027-01-04 10:00:00");
+            assertThat(texts(read.get("rates"))).containsExactlyInAnyOrder("1|nan", "2|0.5");
+            assertThat(texts(read.get("open_ended"))).containsExactly("1");
             assertThat(texts(read.get("feed"))).containsExactlyInAnyOrder("1|insert", "None|truncate", "-7|insert");
         }
     }

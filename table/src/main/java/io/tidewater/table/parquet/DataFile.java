@@ -29,6 +29,10 @@ public record DataFile(
         columns = columns instanceof StoredStats ? columns : List.copyOf(columns);
     }
 
+    public boolean has(Column column) {
+        return withColumnId(columns, column.id(), ColumnStats::columnId) != null;
+    }
+
     /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */
     public ColumnStats stats(Column column) {
         ColumnStats stats = withColumnId(columns, column.id(), ColumnStats::columnId);
