@@ -5,6 +5,7 @@ import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.bench.Threads;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -58,6 +59,30 @@ class CrashIT {
                 }
             }
             cluster.run("verify").succeeded();
+        }
+    }
+
+    @Test
+    void upLeavesAloneANodeThatRunsInTheForeground(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = TestCluster.small(dir)) {
+            cluster.local().killAll();
+            Process node = new ProcessBuilder(
+                            TestCluster.ROOT.resolve("tidewater").toString(),
+                            "node",
+                            "store-1",
+                            "--config",
+                            "cluster.conf")
+                    .directory(dir.toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            try {
+                cluster.awaitStatus(status -> status.nodes().getFirst().up());
+                cluster.run("up").succeeded();
+                assertThat(node.isAlive()).isTrue();
+            } finally {
+                node.destroyForcibly();
+            }
         }
     }
 

@@ -117,8 +117,11 @@ public final class LocalCluster {
     /** Starts this machine's nodes that are down, and returns when all nodes serve. */
     public void up() {
         Set<String> running = processes.running().keySet();
+        var admin = new AdminClient(config);
+        // A node that `tidewater node` runs in the foreground is known only by its answer.
         List<NodeSpec> down = config.nodes().stream()
                 .filter(node -> !running.contains(node.name()) && Ports.isOnThisMachine(node))
+                .filter(node -> !admin.ask(node).join().up())
                 .toList();
         down.forEach(Ports::requireFree);
         Map<NodeSpec, Process> launched = new LinkedHashMap<>();
