@@ -15,6 +15,7 @@ public final class Lexer {
     private static final int MAX_TOKENS = 2_000_000;
 
     private static final int MAX_IDENTIFIER_BYTES = 63;
+    private static final String FEED_SUFFIX = "$changes";
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
 
     private final String sql;
@@ -245,7 +246,14 @@ public final class Lexer {
         return token(Kind.SYMBOL, text.equals("!=") ? "<>" : text, start);
     }
 
+    /** A feed's suffix comes on top of the limit. Cut off, it would leave the name of the table itself. */
     private static String truncate(String name) {
+        return name.endsWith(FEED_SUFFIX)
+                ? cut(name.substring(0, name.length() - FEED_SUFFIX.length())) + FEED_SUFFIX
+                : cut(name);
+    }
+
+    private static String cut(String name) {
         if (name.length() * 3L <= MAX_IDENTIFIER_BYTES) {
             return name;
         }

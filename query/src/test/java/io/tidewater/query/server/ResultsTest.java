@@ -159,6 +159,19 @@ class ResultsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {55, 56, 63})
+    void aTableWithALongNameHasAFeed(int length) throws SQLException {
+        String name = "t".repeat(length);
+        server.mirror.commit(TestServer.numbers(100 + length, name), RowBlock.of(LongVector.of(1)));
+
+        assertThat(rows(live, "SELECT '\"%s$changes\"'::regclass = '%s'::regclass".formatted(name, name)))
+                .containsExactly("f");
+        try (PreparedStatement feed = live.prepareStatement("SELECT * FROM \"" + name + "$changes\"")) {
+            assertThat(feed.getMetaData().getColumnName(5)).isEqualTo("_op");
+        }
+    }
+
     @Test
     void copySendsATableOrAQuery() throws Exception {
         var copy = live.unwrap(PGConnection.class).getCopyAPI();
