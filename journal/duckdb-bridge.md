@@ -17,11 +17,19 @@ call. Both were timed in one throw-away program: three columns (bigint, decimal,
 | Sums over 4M rows, from one reader | 195 | 75 | 82 (164) |
 
 We chose the C API. The driver writes one value a call, and takes decimals only as `BigDecimal`. Through the C API a column of
-longs is one copy, and a column of strings is one copy into DuckDB's own string heap, with each row pointing into it.
+longs is one copy, and a column of strings is one copy into native memory, with each row pointing into it.
 
 The last column decided more than the bridge. With worker threads, a small query takes twice as long and three times the CPU,
 and the calling thread spins while it waits. So small queries run in an instance that has no workers (see `sharing-a-node.md`),
 and for large ones we drive DuckDB's tasks ourselves and sleep when there is none.
+
+## A crash: the memory limit's exception
+
+Reading a few 64 MB values ended a query node. DuckDB counts the strings of a chunk that it hands to a callback, and the C function
+that adds a string does not catch the exception of the memory limit. It cannot unwind through Java's frames, so the process aborted.
+Any string written while a lane was nearly full could do the same. Making the output refer to an uncounted vector would have been
+simplest, but the driver does not export that function. So each callback keeps its strings in memory of its own until its next call,
+and bounds what it writes: a scan stops joining batches at 4 MB, and a function fails with `53200`.
 
 ## A wrong guess: plans are not kept
 

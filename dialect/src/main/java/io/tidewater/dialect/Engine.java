@@ -35,6 +35,11 @@ public final class Engine {
         return EngineErrors.translate(message);
     }
 
+    /** What a function throws so that {@link #error} gives back this error. */
+    public static RuntimeException carry(PgException error) {
+        return new IllegalArgumentException(EngineErrors.carry(error), error);
+    }
+
     private static @Nullable Object call(FunctionTable.Export export, Object[] carried) {
         try {
             var arguments = new Operation.Arguments(
@@ -43,7 +48,7 @@ public final class Engine {
             Object result = Evaluator.run(export.operation(), arguments, export.result());
             return result == null ? null : Carriers.write(result, export.result());
         } catch (PgException e) {
-            throw new IllegalArgumentException(EngineErrors.carry(e), e);
+            throw carry(e);
         }
     }
 }

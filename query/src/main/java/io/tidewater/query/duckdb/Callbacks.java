@@ -22,6 +22,11 @@ final class Callbacks {
     /** The destructor to pass along with a handle from {@link #hold}. */
     static final long RELEASE = stub(MethodHandles.lookup(), "release", 1);
 
+    /** A held object with native memory, which goes when DuckDB releases it. */
+    interface Resource {
+        void free();
+    }
+
     private Callbacks() {}
 
     /** The address of a static method that takes words. The method must not throw, or the JVM exits. */
@@ -51,7 +56,9 @@ final class Callbacks {
     }
 
     static void release(long handle) {
-        HELD.remove(handle);
+        if (HELD.remove(handle) instanceof Resource resource) {
+            resource.free();
+        }
     }
 
     static void setError(Api setter, long info, String message) {

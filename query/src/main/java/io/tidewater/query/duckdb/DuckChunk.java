@@ -1,6 +1,7 @@
 package io.tidewater.query.duckdb;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Up to {@link #CAPACITY} rows in DuckDB's memory. */
 public final class DuckChunk {
@@ -10,10 +11,14 @@ public final class DuckChunk {
     private final int rows;
 
     DuckChunk(long handle, List<DuckType> types) {
+        this(handle, types, null);
+    }
+
+    DuckChunk(long handle, List<DuckType> types, @Nullable StringMemory strings) {
         rows = (int) Api.DATA_CHUNK_GET_SIZE.call(handle);
         columns = new DuckVector[types.size()];
         for (int i = 0; i < columns.length; i++) {
-            columns[i] = new DuckVector(Api.DATA_CHUNK_GET_VECTOR.call(handle, i), types.get(i));
+            columns[i] = new DuckVector(Api.DATA_CHUNK_GET_VECTOR.call(handle, i), types.get(i), strings);
         }
     }
 

@@ -43,6 +43,10 @@ public record DuckType(Kind kind, int precision, int scale) {
         return new DuckType(Kind.DECIMAL, precision, scale);
     }
 
+    public boolean isString() {
+        return kind == Kind.VARCHAR || kind == Kind.BLOB;
+    }
+
     /** The bytes that one value takes in a vector. */
     public int width() {
         if (kind != Kind.DECIMAL) {

@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a chunk, in DuckDB's memory. It is valid only as long as its chunk. */
@@ -26,13 +27,16 @@ public final class DuckVector {
     private final int width;
     private final long data;
     private final int first;
+    private final @Nullable StringMemory strings;
     private long validity;
 
-    DuckVector(long handle, DuckType type) {
-        this(handle, type, 0);
+    /** @param strings where written strings go, or null if the vector is only read */
+    DuckVector(long handle, DuckType type, @Nullable StringMemory strings) {
+        this(handle, type, strings, 0);
     }
 
-    private DuckVector(long handle, DuckType type, int first) {
+    private DuckVector(long handle, DuckType type, @Nullable StringMemory strings, int first) {
+        this.strings = strings;
         this.handle = handle;
         this.first = first;
         this.type = type;
@@ -47,7 +51,7 @@ public final class DuckVector {
 
     /** A view, for reading only, whose row 0 is the given row. */
     public DuckVector from(int row) {
-        return row == 0 ? this : new DuckVector(handle, type, first + row);
+        return row == 0 ? this : new DuckVector(handle, type, null, first + row);
     }
 
     public boolean isNull(int row) {
@@ -128,7 +132,11 @@ public final class DuckVector {
 
     /** Text must be valid UTF-8. */
     public void setBytes(int row, byte[] bytes) {
-        Api.UNSAFE_VECTOR_ASSIGN_STRING_ELEMENT_LEN.callWithBytes(handle, row, bytes, 0, bytes.length);
+        if (bytes.length <= INLINE_BYTES) {
+            setShortString(row, bytes, 0, bytes.length);
+        } else {
+            setLongString(row, bytes, 0, bytes.length, keep(bytes, 0, bytes.length));
+        }
     }
 
     /** Fills rows from integers, or for floating-point vectors from the bits of doubles. */
@@ -159,19 +167,16 @@ public final class DuckVector {
             int start = offsets[entry];
             int length = offsets[entry + 1] - start;
             if (length <= INLINE_BYTES) {
-                setWide(
-                        at + i,
-                        length | word(bytes, start, Math.min(length, 4)) << 32,
-                        word(bytes, start + 4, length - 4));
+                setShortString(at + i, bytes, start, length);
             } else {
                 low = Math.min(low, start);
                 high = Math.max(high, start + length);
                 longBytes += length;
             }
         }
-        // Unless it is mostly gaps, DuckDB takes the whole span as one string, and so owns what the rows point into.
+        // Unless it is mostly gaps, the whole span is copied at once.
         boolean wholeSpan = high - low <= 4 * longBytes;
-        long copy = 0;
+        long copy = longBytes > 0 && wholeSpan ? keep(bytes, low, high - low) : 0;
         for (int i = 0; longBytes > 0 && i < count; i++) {
             int entry = codes == null ? from + i : codes[from + i];
             int start = offsets[entry];
@@ -179,16 +184,20 @@ public final class DuckVector {
             if (length <= INLINE_BYTES) {
                 continue;
             }
-            if (!wholeSpan) {
-                Api.UNSAFE_VECTOR_ASSIGN_STRING_ELEMENT_LEN.callWithBytes(handle, at + i, bytes, start, length);
-                continue;
-            }
-            if (copy == 0) {
-                Api.UNSAFE_VECTOR_ASSIGN_STRING_ELEMENT_LEN.callWithBytes(handle, at + i, bytes, low, high - low);
-                copy = getHigh(at + i);
-            }
-            setWide(at + i, length | word(bytes, start, 4) << 32, copy + start - low);
+            setLongString(at + i, bytes, start, length, wholeSpan ? copy + start - low : keep(bytes, start, length));
         }
+    }
+
+    private long keep(byte[] bytes, int start, int length) {
+        return Objects.requireNonNull(strings, "The vector is for reading only").copy(bytes, start, length);
+    }
+
+    private void setShortString(int row, byte[] bytes, int start, int length) {
+        setWide(row, length | word(bytes, start, Math.min(length, 4)) << 32, word(bytes, start + 4, length - 4));
+    }
+
+    private void setLongString(int row, byte[] bytes, int start, int length, long address) {
+        setWide(row, length | word(bytes, start, 4) << 32, address);
     }
 
     /** Up to 8 bytes as a little-endian word, padded with zeros. */

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
  */
 public record ScalarFunction(
         String name, List<DuckType> parameters, DuckType result, BiConsumer<DuckChunk, DuckVector> body) {
+    private static final long INIT = Callbacks.stub(MethodHandles.lookup(), "init", 1);
     private static final long CALL = Callbacks.stub(MethodHandles.lookup(), "call", 3);
 
     void register(long connection) {
@@ -23,6 +24,7 @@ public record ScalarFunction(
             result.lendTo(type -> Api.SCALAR_FUNCTION_SET_RETURN_TYPE.call(function, type));
             Api.SCALAR_FUNCTION_SET_SPECIAL_HANDLING.call(function);
             Api.SCALAR_FUNCTION_SET_EXTRA_INFO.call(function, Callbacks.hold(this), Callbacks.RELEASE);
+            Api.SCALAR_FUNCTION_SET_INIT.call(function, INIT);
             Api.SCALAR_FUNCTION_SET_FUNCTION.call(function, CALL);
             if (Api.failed(Api.REGISTER_SCALAR_FUNCTION.call(connection, function))) {
                 throw new IllegalStateException("DuckDB refused the function " + name);
@@ -32,11 +34,22 @@ public record ScalarFunction(
         }
     }
 
+    static void init(long info) {
+        try {
+            Api.SCALAR_FUNCTION_INIT_SET_STATE.call(info, Callbacks.hold(new StringMemory()), Callbacks.RELEASE);
+        } catch (Throwable t) {
+            Callbacks.setError(Api.SCALAR_FUNCTION_INIT_SET_ERROR, info, t.toString());
+        }
+    }
+
     static void call(long info, long input, long output) {
         try {
             ScalarFunction function =
                     Callbacks.held(Api.SCALAR_FUNCTION_GET_EXTRA_INFO.call(info), ScalarFunction.class);
-            function.body.accept(new DuckChunk(input, function.parameters), new DuckVector(output, function.result));
+            StringMemory strings = Callbacks.held(Api.SCALAR_FUNCTION_GET_STATE.call(info), StringMemory.class);
+            strings.free();
+            function.body.accept(
+                    new DuckChunk(input, function.parameters), new DuckVector(output, function.result, strings));
         } catch (Throwable t) {
             Callbacks.setError(Api.SCALAR_FUNCTION_SET_ERROR, info, String.valueOf(t.getMessage()));
         }

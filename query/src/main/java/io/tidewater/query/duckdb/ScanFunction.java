@@ -23,8 +23,14 @@ final class ScanFunction {
 
     private record SharedState(DuckConnection connection, RowSource.Pass pass, List<DuckType> types) {}
 
-    private static final class ThreadState {
+    private static final class ThreadState implements Callbacks.Resource {
+        final StringMemory strings = new StringMemory();
         RowSource.@Nullable Reader reader;
+
+        @Override
+        public void free() {
+            strings.free();
+        }
     }
 
     private ScanFunction() {}
@@ -99,7 +105,8 @@ final class ScanFunction {
             if (state.reader == null) {
                 state.reader = shared.pass().newReader();
             }
-            Api.DATA_CHUNK_SET_SIZE.call(chunk, state.reader.fill(new DuckChunk(chunk, shared.types())));
+            state.strings.free();
+            Api.DATA_CHUNK_SET_SIZE.call(chunk, state.reader.fill(new DuckChunk(chunk, shared.types(), state.strings)));
         } catch (Throwable t) {
             shared.connection().sourceFailed(t);
             Callbacks.setError(Api.FUNCTION_SET_ERROR, info, t.toString());

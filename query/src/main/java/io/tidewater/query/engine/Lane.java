@@ -29,13 +29,16 @@ final class Lane implements AutoCloseable {
             "allow_persistent_secrets", "false");
 
     private final DuckDatabase database;
+    private final long chunkBytes;
     private final Deque<PlanCache> idle = new ArrayDeque<>();
     private boolean closed;
 
     /** Has no threads of its own, and never spills. */
     static Lane quick(EngineLimits limits) {
         return new Lane(
-                Map.of("threads", "1", "memory_limit", limits.memoryBytes() / 4 + "B", "temp_directory", ""), 0);
+                Map.of("threads", "1", "memory_limit", limits.memoryBytes() / 4 + "B", "temp_directory", ""),
+                0,
+                limits);
     }
 
     static Lane heavy(EngineLimits limits) {
@@ -56,10 +59,11 @@ final class Lane implements AutoCloseable {
                 "true",
                 "preserve_insertion_order",
                 "false");
-        return new Lane(options, limits.spillBytes());
+        return new Lane(options, limits.spillBytes(), limits);
     }
 
-    private Lane(Map<String, String> options, long spillBytes) {
+    private Lane(Map<String, String> options, long spillBytes, EngineLimits limits) {
+        chunkBytes = Math.max(limits.memoryBytes() / 4, 2 * LaneRun.MAX_ROW_BYTES);
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
         // The instance stores nothing that one query's internal error could damage for the others.
@@ -109,7 +113,9 @@ final class Lane implements AutoCloseable {
         return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
     }
 
-    private static void apply(JavaFunction function, DuckChunk arguments, DuckVector result) {
+    /** DuckDB neither counts a chunk's strings nor heeds an interrupt within a chunk, so they are bounded here. */
+    private void apply(JavaFunction function, DuckChunk arguments, DuckVector result) {
+        long bytes = 0;
         Object[] values = new Object[arguments.columnCount()];
         for (int row = 0; row < arguments.rows(); row++) {
             switch (read(arguments, row, values) ? function.body().apply(values) : null) {
@@ -117,7 +123,14 @@ final class Lane implements AutoCloseable {
                 case Boolean flag -> result.setLong(row, flag ? 1 : 0);
                 case Long number -> result.setLong(row, number);
                 case Double number -> result.setDouble(row, number);
-                case String text -> result.setBytes(row, text.getBytes(UTF_8));
+                case String text -> {
+                    byte[] encoded = text.getBytes(UTF_8);
+                    bytes += encoded.length;
+                    if (bytes > chunkBytes) {
+                        throw Engine.carry(Failures.outOfRoom());
+                    }
+                    result.setBytes(row, encoded);
+                }
                 case Object other ->
                     throw new IllegalStateException(function.name() + " returned a " + other.getClass());
             }
@@ -136,7 +149,7 @@ final class Lane implements AutoCloseable {
                 case DOUBLE -> column.getDouble(row);
                 case VARCHAR -> {
                     if (column.length(row) > LaneRun.MAX_ROW_BYTES) {
-                        throw Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES);
+                        throw Engine.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
                     }
                     yield new String(column.getBytes(row), UTF_8);
                 }

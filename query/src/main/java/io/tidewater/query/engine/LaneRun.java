@@ -112,7 +112,7 @@ final class LaneRun implements Outcome {
         for (long bytes = 0; end < rows.rows() && bytes < BATCH_BYTES; end++) {
             for (int i = 0; i < rows.columnCount(); i++) {
                 DuckVector column = rows.column(i);
-                bytes += Vectors.isString(column.type()) && !column.isNull(end) ? column.length(end) : Long.BYTES;
+                bytes += column.type().isString() && !column.isNull(end) ? column.length(end) : Long.BYTES;
             }
             if (bytes > MAX_ROW_BYTES) {
                 throw Failures.tooLarge("a row of the result", MAX_ROW_BYTES);

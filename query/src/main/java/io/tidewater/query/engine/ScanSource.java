@@ -8,6 +8,8 @@ import io.tidewater.query.duckdb.DuckType.Kind;
 import io.tidewater.query.duckdb.RowSource;
 import io.tidewater.query.scan.Batch;
 import io.tidewater.query.scan.Scan;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 record ScanSource(Scan scan, List<String> names, List<DuckType> types) implements RowSource {
     /** Batches are joined up to this size, because DuckDB pays for each chunk as well as for each row. */
     private static final int WORTHWHILE_ROWS = DuckChunk.CAPACITY / 2;
+
+    /** Or up to this size, because DuckDB's memory limit does not count a chunk's strings. */
+    private static final long WORTHWHILE_BYTES = 4 << 20;
 
     static ScanSource of(ScanPlan plan, Scan scan) {
         if (plan.outputs().isEmpty()) {
@@ -71,7 +76,8 @@ record ScanSource(Scan scan, List<String> names, List<DuckType> types) implement
         @Override
         public int fill(DuckChunk chunk) {
             int filled = 0;
-            while (!ended && filled < WORTHWHILE_ROWS) {
+            long bytes = 0;
+            while (!ended && filled < WORTHWHILE_ROWS && bytes < WORTHWHILE_BYTES) {
                 if (batch == null || consumed == batch.size()) {
                     batch = cursor.next();
                     consumed = 0;
@@ -84,8 +90,21 @@ record ScanSource(Scan scan, List<String> names, List<DuckType> types) implement
                 copy(batch, count, chunk, filled);
                 consumed += count;
                 filled += count;
+                if (filled < WORTHWHILE_ROWS) {
+                    bytes += stringBytes(batch, consumed - count, consumed);
+                }
             }
             return filled;
+        }
+
+        private static long stringBytes(Batch of, int from, int to) {
+            long bytes = 0;
+            for (ColumnVector column : of.columns()) {
+                if (column instanceof BytesVector strings) {
+                    bytes += strings.valueBytes(from, to);
+                }
+            }
+            return bytes;
         }
 
         private void copy(Batch from, int count, DuckChunk chunk, int at) {

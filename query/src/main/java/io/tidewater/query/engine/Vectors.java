@@ -20,7 +20,7 @@ final class Vectors {
         switch (source) {
             case LongVector longs -> target.fillLongs(at, longs.values(), from, count);
             case BytesVector strings
-            when isString(target.type()) ->
+            when target.type().isString() ->
                 target.fillBytes(at, strings.data(), strings.offsets(), strings.codes(), from, count);
             case BytesVector wide -> {
                 ByteBuffer data = ByteBuffer.wrap(wide.data());
@@ -49,7 +49,7 @@ final class Vectors {
         if (type.kind() == DuckType.Kind.NULL) {
             return LongVector.allNull(rows);
         }
-        if (isString(type)) {
+        if (type.isString()) {
             return readStrings(source, rows);
         }
         return type.width() == WIDE ? readWide(source, rows) : readLongs(source, rows);
@@ -98,10 +98,6 @@ final class Vectors {
             }
         }
         return nulls;
-    }
-
-    static boolean isString(DuckType type) {
-        return type.kind() == DuckType.Kind.VARCHAR || type.kind() == DuckType.Kind.BLOB;
     }
 
     /** DuckDB flips a UUID's first bit, so that UUIDs sort as signed numbers. */

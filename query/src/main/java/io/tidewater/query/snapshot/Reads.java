@@ -139,8 +139,8 @@ final class Reads {
         if (allowed != null && staleness(snapshot).compareTo(allowed) > 0) {
             throw new ReadException(
                     Reason.TOO_STALE,
-                    "the data is %.1f s old, and tidewater.max_staleness allows %.1f s"
-                            .formatted(staleness(snapshot).toMillis() / 1e3, allowed.toMillis() / 1e3));
+                    "the data is %d ms old, and tidewater.max_staleness allows %d ms"
+                            .formatted(staleness(snapshot).toMillis(), allowed.toMillis()));
         }
         // The read ends with the retention whether or not it would have met a missing file.
         long startNanos = environment.nanoTime();

@@ -7,11 +7,15 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.query.scan.Batch;
 import io.tidewater.query.scan.Cancellation;
 import io.tidewater.table.vector.LongVector;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The engine on DuckDB's own SQL, which no client can send: what holds even if the translator lets something by. */
 class QueryEngineTest {
+    private static final long SPILL_BYTES = 60 << 20;
+
     @TempDir
     Path dir;
 
@@ -34,7 +40,7 @@ class QueryEngineTest {
                 2,
                 200 << 20,
                 dir.resolve("spill"),
-                60 << 20,
+                SPILL_BYTES,
                 1 << 30,
                 0));
     }
@@ -97,9 +103,13 @@ class QueryEngineTest {
 
     @Test
     void spillingStopsAtItsLimitAndLeavesNoFiles() {
-        assertThatThrownBy(() -> sum("SELECT count(DISTINCT hash(range)) FROM range(50000000)"))
+        var peak = new AtomicLong();
+        Cancellation watch = () -> peak.accumulateAndGet(spilledBytes(), Math::max);
+
+        assertThatThrownBy(() -> sum("SELECT count(DISTINCT hash(range)) FROM range(50000000)", watch))
                 .hasMessageContaining("more memory and disk");
 
+        assertThat(peak.get()).isBetween(1L, SPILL_BYTES);
         assertThat(dir.resolve("spill")).isEmptyDirectory();
     }
 
@@ -109,6 +119,13 @@ class QueryEngineTest {
                 .hasMessageContaining("more memory and disk");
 
         assertThat(sum("SELECT * FROM range(1000000)")).isEqualTo(499_999_500_000L);
+    }
+
+    private long spilledBytes() {
+        return Arrays.stream(
+                        Objects.requireNonNull(dir.resolve("spill").toFile().listFiles()))
+                .mapToLong(File::length)
+                .sum();
     }
 
     private long sum(String sql) {

@@ -9,6 +9,10 @@ import io.tidewater.base.Environment;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.User;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.nio.file.Path;
@@ -103,13 +107,43 @@ class SharingTest {
     }
 
     @Test
-    void aQueryLargerThanMemorySpillsAndOneLargerThanTheSpillLimitFails() throws SQLException {
+    void aQueryLargerThanMemorySpillsAndOneLargerThanTheSpillLimitFails(@TempDir Path dir) throws SQLException {
         String pairs =
                 "SELECT count(*) FROM (SELECT DISTINCT a.n, b.n AS m FROM numbers a, numbers b WHERE b.n <= %d) pairs";
 
         assertThat(rows(owner, pairs.formatted(50))).containsExactly("5000000");
         assertThat(failure(owner, pairs.formatted(2000))).isEqualTo("53200");
         assertThat(rows(owner, pairs.formatted(2))).containsExactly("200000");
+
+        try (var diskless = new TestServer(
+                        dir, Map.of("query.heavy_threads", "2", "query.memory", "200MB", "query.spill", "0"));
+                Connection connection = diskless.connect()) {
+            diskless.commitNumbers(100_000);
+            assertThat(failure(connection, pairs.formatted(50)))
+                    .as("the first did need the disk")
+                    .isEqualTo("53200");
+        }
+    }
+
+    @Test
+    void aFunctionThatMakesHugeStringsForEveryRowIsStopped() throws SQLException {
+        assertThat(failure(owner, "SELECT max(length(repeat('x', 5000000 + n::int))) FROM numbers WHERE n <= 200"))
+                .isEqualTo("53200");
+        assertThat(rows(owner, "SELECT max(length(repeat('x', 5000000 + n::int))) FROM numbers WHERE n <= 20"))
+                .containsExactly("5000020");
+    }
+
+    /** Each of these once ended the process, since they pass the quick lane's memory while Java fills a chunk. */
+    @Test
+    void stringsLargerThanALanesMemoryAreRead() throws SQLException {
+        var column = new Column(1, "body", ColumnType.of(ColumnType.Kind.TEXT), false);
+        server.mirror.commit(
+                new TableSchema(2, 1, "public", "documents", List.of(column), List.of(1)),
+                RowBlock.of(BytesVector.of("x".repeat(64 << 20))));
+
+        assertThat(rows(owner, "SELECT length(body) FROM documents")).containsExactly("67108864");
+        assertThat(rows(owner, "SELECT length(repeat('x', 60000000 + n::int)) FROM numbers WHERE n = 1"))
+                .containsExactly("60000001");
     }
 
     @Test

@@ -1,0 +1,45 @@
+package io.tidewater.query.duckdb;
+
+import static io.tidewater.query.duckdb.Api.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds the strings that one callback last wrote, until it is called again: as long as DuckDB's own scans keep theirs.
+ * The C function that hands DuckDB a string lets the exception of the memory limit escape, which ends the process.
+ */
+final class StringMemory implements Callbacks.Resource {
+    private static final int BLOCK_BYTES = 32 << 10;
+
+    private final List<Long> blocks = new ArrayList<>();
+    private long next;
+    private long end;
+
+    /** Returns the address of the copy. */
+    long copy(byte[] bytes, int start, int length) {
+        if (length > end - next) {
+            int size = Math.max(length, BLOCK_BYTES);
+            long block = Api.MALLOC.call(size);
+            if (block == 0) {
+                throw new IllegalStateException("Out of Memory Error: no room for a string of " + length + " bytes");
+            }
+            blocks.add(block);
+            next = block;
+            end = block + size;
+        }
+        MemorySegment.copy(bytes, start, MEMORY, JAVA_BYTE, next, length);
+        next += length;
+        return next - length;
+    }
+
+    @Override
+    public void free() {
+        blocks.forEach(Api.FREE::call);
+        blocks.clear();
+        next = 0;
+        end = 0;
+    }
+}
