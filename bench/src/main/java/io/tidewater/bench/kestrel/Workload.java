@@ -49,8 +49,8 @@ public record Workload(
         return tables - 4;
     }
 
-    /** Enough for commits of 60 ms at low rates, and of 20 ms at the peak. */
+    /** Enough for commits of 50 ms. Fewer would cap the rate that is offered, and the loop would not be open. */
     int writers() {
-        return Math.clamp(rate / 16, 8, Math.max(512, rate / 50));
+        return Math.clamp(rate / 20, 8, 1500);
     }
 }
