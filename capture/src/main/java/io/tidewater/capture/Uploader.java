@@ -2,7 +2,6 @@ package io.tidewater.capture;
 
 import com.google.common.collect.Comparators;
 import io.tidewater.base.Environment;
-import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.metalog.Metalog;
@@ -126,7 +125,8 @@ final class Uploader {
         while (!stopped) {
             try {
                 // Only this epoch's one writer uses the name, so an object that exists is from an earlier attempt.
-                var _ = environment.hedged(patience, () -> definite(store.create(object, bytes)));
+                var _ = environment.hedged(
+                        patience, () -> store.create(object, bytes).definite());
                 trouble = Optional.empty();
                 return;
             } catch (StoreException e) {
@@ -138,12 +138,5 @@ final class Uploader {
             }
         }
         throw new CancellationException("Capture has stopped");
-    }
-
-    private static CreateResult definite(CreateResult result) {
-        if (result instanceof CreateResult.Unknown(StoreException cause)) {
-            throw cause;
-        }
-        return result;
     }
 }

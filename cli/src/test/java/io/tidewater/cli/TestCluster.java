@@ -8,6 +8,7 @@ import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.testkit.ResultRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +22,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -140,15 +140,7 @@ public final class TestCluster implements AutoCloseable {
     public static List<String> rows(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
-            List<String> rows = new ArrayList<>();
-            while (result.next()) {
-                StringJoiner row = new StringJoiner("|");
-                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(result.getString(column));
-                }
-                rows.add(row.toString());
-            }
-            return rows;
+            return ResultRows.of(result);
         }
     }
 

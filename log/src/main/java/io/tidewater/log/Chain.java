@@ -153,7 +153,10 @@ public final class Chain {
     boolean create(Entry entry) {
         byte[] bytes = entry.encode();
         boolean ours = switch (Retries.call(
-                environment, () -> environment.hedged(ChainWriter.PATIENCE, () -> definite(entry.slot(), bytes)))) {
+                environment,
+                () -> environment.hedged(
+                        ChainWriter.PATIENCE,
+                        () -> store.create(key(entry.slot()), bytes).definite()))) {
             case CreateResult.Created _ -> true;
             // An earlier attempt whose reply was lost looks the same as a rival.
             case CreateResult.Exists _, CreateResult.Unknown _ ->
@@ -166,14 +169,6 @@ public final class Chain {
 
     String name() {
         return name;
-    }
-
-    private CreateResult definite(long slot, byte[] bytes) {
-        CreateResult result = store.create(key(slot), bytes);
-        if (result instanceof CreateResult.Unknown(StoreException cause)) {
-            throw cause;
-        }
-        return result;
     }
 
     /** Doubles and then halves its stride, so that a chain left uncleaned for weeks takes a few listings. */

@@ -9,4 +9,12 @@ public sealed interface CreateResult {
 
     /** The write may have landed, or may land at any later time. */
     record Unknown(StoreException cause) implements CreateResult {}
+
+    /** This result, unless it is unknown: then its cause is thrown, for the caller's retries to catch. */
+    default CreateResult definite() {
+        if (this instanceof Unknown(StoreException cause)) {
+            throw cause;
+        }
+        return this;
+    }
 }

@@ -9,9 +9,6 @@ import java.util.Optional;
  * Callers change neither the arrays that they pass nor those that they get.
  */
 public interface ObjectStore {
-    /** Writers keep their objects under this size. */
-    int MAX_OBJECT_BYTES = 512 << 20;
-
     /** Stores the bytes unless the key holds an object. */
     CreateResult create(String key, byte[] bytes);
 

@@ -27,9 +27,6 @@ public final class Retries {
 
     /** Stores an object under a key that no one else writes, so that finding it there means an earlier attempt landed. */
     public static void createUnique(Environment environment, ObjectStore store, String key, byte[] bytes) {
-        call(environment, () -> switch (store.create(key, bytes)) {
-            case CreateResult.Created _, CreateResult.Exists _ -> key;
-            case CreateResult.Unknown(StoreException cause) -> throw cause;
-        });
+        call(environment, () -> store.create(key, bytes).definite());
     }
 }

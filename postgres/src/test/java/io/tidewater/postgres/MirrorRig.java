@@ -36,6 +36,7 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestNodes;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -150,15 +151,7 @@ final class MirrorRig implements AutoCloseable {
     List<String> query(String sql) {
         try (var statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
-            List<String> rows = new ArrayList<>();
-            while (result.next()) {
-                var row = new StringJoiner("|");
-                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(result.getString(column));
-                }
-                rows.add(row.toString());
-            }
-            return rows.stream().sorted().toList();
+            return ResultRows.of(result).stream().sorted().toList();
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }

@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import io.tidewater.testkit.ResultRows;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
@@ -7,11 +8,8 @@ import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.postgresql.PGConnection;
 
@@ -27,7 +25,9 @@ record Sql(Connection connection) implements AutoCloseable {
             for (int i = 0; i < parameters.length; i++) {
                 statement.setObject(i + 1, parameters[i]);
             }
-            return statement.execute() ? rows(statement.getResultSet()) : List.of("" + statement.getUpdateCount());
+            return statement.execute()
+                    ? ResultRows.of(statement.getResultSet())
+                    : List.of("" + statement.getUpdateCount());
         }
     }
 
@@ -73,18 +73,6 @@ record Sql(Connection connection) implements AutoCloseable {
 
     static String noteOf(long id) {
         return Long.toHexString(id * 0x9E3779B97F4A7C15L).repeat(6);
-    }
-
-    private static List<String> rows(ResultSet result) throws SQLException {
-        List<String> rows = new ArrayList<>();
-        while (result.next()) {
-            StringJoiner row = new StringJoiner("|");
-            for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                row.add(result.getString(column));
-            }
-            rows.add(row.toString());
-        }
-        return rows;
     }
 
     @Override

@@ -37,10 +37,6 @@ public record Workload(
         return Math.toIntExact(Math.max(2 * Population.HOT, (long) (startRows / ROWS_PER_SHIPMENT)));
     }
 
-    public Workload withRate(int newRate) {
-        return new Workload(seed, newRate, analysts, startRows, tables, variants, patience);
-    }
-
     double bookShare() {
         return variants.contains(Variant.AMENDMENTS) ? 0.08 : 0.65;
     }

@@ -19,16 +19,14 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.ResultRows;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.stream.LongStream;
 
 /** A query node's sessions and engine over a {@link ScriptedMirror}. */
@@ -82,18 +80,7 @@ final class TestServer implements AutoCloseable {
     /** Each row as its columns' text, joined by {@code |}. */
     static List<String> rows(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            List<String> rows = new ArrayList<>();
-            if (statement.execute(sql)) {
-                ResultSet result = statement.getResultSet();
-                while (result.next()) {
-                    var row = new StringJoiner("|");
-                    for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                        row.add(result.getString(column));
-                    }
-                    rows.add(row.toString());
-                }
-            }
-            return rows;
+            return statement.execute(sql) ? ResultRows.of(statement.getResultSet()) : List.of();
         }
     }
 

@@ -57,10 +57,6 @@ public sealed interface Filter {
         return new In(columnId, List.of(value));
     }
 
-    static Filter notEqual(int columnId, Value value) {
-        return new NotIn(columnId, List.of(value));
-    }
-
     static Filter above(int columnId, Value value, boolean inclusive) {
         return new Range(columnId, new Bound(value, inclusive), null);
     }

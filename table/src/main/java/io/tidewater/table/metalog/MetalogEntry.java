@@ -47,10 +47,6 @@ public record MetalogEntry(
         return served.position();
     }
 
-    public boolean isHeartbeat() {
-        return after == through();
-    }
-
     /** An entry that follows this one and changes nothing. */
     public MetalogEntry repeated() {
         return new MetalogEntry(through(), head, served, cursor, totalRows, List.of(), List.of(), List.of());
