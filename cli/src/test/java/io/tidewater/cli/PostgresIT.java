@@ -7,6 +7,7 @@ import io.tidewater.testkit.TestMinio;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -68,11 +69,25 @@ class PostgresIT {
                     assertThat(TestCluster.rows(live, query)).isEqualTo(TestCluster.rows(source, query));
                 }
 
+                changeBehindTheMirrorsBack(source);
+                TestCluster.Output different = cluster.run("verify");
+                assertThat(different.exitCode()).isEqualTo(1);
+                assertThat(different.out()).contains("pgbench_accounts: DIFFERENT", "pgbench_tellers: 10 rows, equal");
+
                 assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
                 cluster.run("postgres uninstall").succeeded();
                 assertThat(TestCluster.rows(source, "SELECT slot_name FROM pg_replication_slots"))
                         .isEmpty();
             }
         }
+    }
+
+    private static void changeBehindTheMirrorsBack(Connection source) throws SQLException {
+        String publication = TestCluster.rows(source, "SELECT quote_ident(pubname) FROM pg_publication")
+                .getFirst();
+        TestCluster.update(source, """
+                ALTER PUBLICATION %1$s SET (publish = 'insert');
+                UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid = 7;
+                ALTER PUBLICATION %1$s SET (publish = 'insert, update, delete, truncate')""".formatted(publication));
     }
 }
