@@ -40,7 +40,7 @@ The first two rows ran on a shared 32-core machine at a load of 40 to 120, so ti
 | The same, on one machine | `power_loss_all` | `durable`, `progress`, `linearizable` |
 | The old-disk rule: a member that starts trusts its disk | `forgetful_majority` on the source | `durable` (552 commits), `fresh`, `progress` |
 
-We expected random wipes and partitions to expose the missing old-disk rule. A run that was stopped after some 20 of them had recovered every time: it takes three particular faults on three nodes in one order.
+We expected random wipes and partitions to expose the missing old-disk rule. A run that was stopped unchecked had recovered from its first 16 or so: it takes three particular faults on three nodes in one order.
 That sequence became the fault `forgetful_majority`, which caught it at the first try.
 
 ## Bugs found
@@ -48,14 +48,18 @@ That sequence became the fault `forgetful_majority`, which caught it at the firs
 | symptom | cause | fix |
 |---|---|---|
 | After a full disk, a store node never started again (seeds 7 and 8). | Ratis writes its term and vote to a draft, and renames the draft into place even when the write failed. The file was empty. | `DiskRepair` rewrites it with the log's last term. A forgotten vote is an old disk, which admission already makes safe. |
-| On 2 busy cores, a wiped store node was still "starting" after two minutes, and `status` said no more. | The logs were not kept. The likely cause is its audit, which made 256 requests in a row and began again whenever one timed out. | The audit keeps its progress, and `status` names it. |
+| On 2 busy cores, a wiped store node was still "starting" after two minutes, and `status` said no more. | It was auditing its disk, short of processor time. The audit also began again whenever a request timed out. | `status` names the audit, which now keeps its progress. That did not cure the case: see below. |
 | After its first fault, `bench failure` showed no cost for a paused query node. | Every analyst had moved to the second node, and the victim was always the first. It also charged staleness to the phase before. | Victims alternate, and each fault begins inside its phase. |
 | Source problems read `source-1: source-1 It has no leader` | The name was added twice. | Once. |
 
 One check was wrong. `bounded` first demanded that the backlog never pass the bound, and failed by about 200 KB in three runs. The promise is that writes are refused at the bound, and a write admitted just
 below it still finishes. It now fails if any transaction that begins after the bound was reached commits, or if the backlog passes it by more than the writes that can be under way. Those three histories pass it.
 
-Not fixed: a source leader with a full disk keeps the lead, and refuses writes although its followers have room.
+Not fixed:
+
+- A source leader with a full disk keeps the lead, and refuses writes although its followers have room.
+- Ten nodes under this traffic saturate 2 cores (which here were shared as well). Recoveries then took 73 s to over two minutes, and both finished runs failed `fresh` and `progress`, with every answer right.
+  Six nodes failed `fresh`, at 38 s. Five nodes passed, and so did ten with the first compiler tier alone. So `ChaosIT` uses five nodes and that tier, with the checks unchanged, and CI does not run chaos on replicated groups.
 
 ## Review: capture's epoch is not the consensus term
 
