@@ -30,3 +30,5 @@ A resumed copy mixes snapshots. With a key that is harmless, if copied rows and 
 - Any user may write a logical message, and so could have dropped a mirrored table. Ours carry a secret prefix.
 - The contract suite failed on MinIO at first. After a 412 it closes the connection without saying so, which failed the next request. The client now discards that connection.
 - Reading the code again found three more silent changes, now tests: a table taken out of the publication, a row type that another table's column uses, and a concurrent detach that never finishes.
+- `DETACH PARTITION CONCURRENTLY` hides its rows in a first commit that fires no `ddl_command_end`, and polling for it left them visible for up to a second. Refusing the command would have meant parsing its text to find the table. Instead `ddl_command_start` arms a deferred trigger, which describes the table inside that first commit.
+- An inheritance parent was mirrored with its own rows only, so queries of it silently differed. It is now left out, with a warning. Uniting it with its children would be better, but they may have more columns and repeat its keys.

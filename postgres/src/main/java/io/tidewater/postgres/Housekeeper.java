@@ -87,9 +87,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             while (true) {
                 link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
                 boolean triggersEnabled = link.test(
-                        "SELECT count(*) = 3 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'");
-                // A concurrent detach hides the partition's rows in a commit of its own, long before its event trigger
-                // fires.
+                        "SELECT count(*) = 4 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'");
+                // A concurrent detach announces itself, but its weak lock lets an older description commit after that.
                 link.query(
                                 "SELECT pg_partition_root(inhparent)::bigint FROM pg_inherits WHERE inhdetachpending",
                                 row -> row.getLong(1))

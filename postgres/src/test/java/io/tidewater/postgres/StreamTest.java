@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Readiness;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +168,56 @@ class StreamTest extends OnEachVersion {
         Eventually.until(
                 "the partition's rows are gone",
                 () -> rig.settled().tables().getFirst().id() > 1);
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aConcurrentDetachTakesItsRowsInTheCommitThatHidesThem() throws SQLException, IOException {
+        rig.sql(
+                "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)",
+                "CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2); INSERT INTO p VALUES (1), (2)");
+        rig.start();
+        int before = MirrorRig.table(rig.settled(), "p").id();
+        rig.stopCapture(); // So that only the command itself can tell the log.
+        try (Connection reader = rig.connect()) {
+            reader.createStatement().execute("BEGIN; SELECT FROM p");
+            assertThatThrownBy(
+                            () -> rig.sql("SET lock_timeout = '1s'", "ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY"))
+                    .hasMessageContaining("lock timeout");
+        }
+        rig.sql("RESET lock_timeout", "CREATE TABLE marker (id int)");
+        long hidden = Long.parseLong(
+                rig.query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());
+        rig.startCapture();
+        rig.assertMirrored();
+        Snapshot then = rig.reader().at(hidden, Duration.ofMinutes(1)).orElseThrow();
+        assertThat(then.tables()).extracting(TableSchema::name).containsExactlyInAnyOrder("p", "marker");
+        assertThat(MirrorRig.table(then, "p").id()).isNotEqualTo(before);
+        rig.sql("ALTER TABLE p DETACH PARTITION p1 FINALIZE");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTableIsLeftOutWhileOthersInheritFromIt() throws SQLException {
+        rig.sql("CREATE TABLE parent (id int, v text); INSERT INTO parent VALUES (1, 'a')");
+        rig.start();
+        try (Connection connection = rig.connect();
+                var statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE child () INHERITS (parent)");
+            assertThat(statement.getWarnings().getMessage())
+                    .contains("no longer mirrors public.parent: it is inherited from");
+        }
+        assertThat(String.join(" ", Readiness.check(rig.config()))).contains("public.parent (inherited from");
+        rig.sql("INSERT INTO child VALUES (2, 'b'); UPDATE parent SET v = 'c'; ALTER TABLE parent ADD n int");
+        Snapshot mirror = rig.settled();
+        assertThat(mirror.tables()).extracting(TableSchema::name).containsExactly("child");
+        assertThat(MirrorRig.rows(mirror, mirror.tables().getFirst())).containsExactly("2|c|null");
+
+        rig.sql("ALTER TABLE child NO INHERIT parent");
+        rig.assertMirrored();
+        rig.sql("ALTER TABLE child INHERIT parent");
+        assertThat(rig.settled().tables()).extracting(TableSchema::name).containsExactly("child");
+        rig.sql("DROP TABLE child");
         rig.assertMirrored();
     }
 

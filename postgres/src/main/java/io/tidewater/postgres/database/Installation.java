@@ -110,7 +110,8 @@ public final class Installation {
         announce(link, tables(link), false, onWait);
         untilLocked(() -> link.run(link.named("""
                         DO $$ BEGIN
-                          DROP EVENT TRIGGER IF EXISTS @mirror@_ddl_command_end, @mirror@_sql_drop, @mirror@_table_rewrite;
+                          DROP EVENT TRIGGER IF EXISTS @mirror@_ddl_command_start, @mirror@_ddl_command_end,
+                            @mirror@_sql_drop, @mirror@_table_rewrite;
                           DROP PUBLICATION IF EXISTS @mirror@;
                           DROP SCHEMA @mirror@ CASCADE;
                         END $$

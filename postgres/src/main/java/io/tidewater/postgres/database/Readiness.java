@@ -97,7 +97,7 @@ public final class Readiness {
         Function<String, List<String>> names = sql -> link.query(sql + " ORDER BY 1", row -> row.getString(1), tables);
         List<String> lines = new ArrayList<>();
         lines.add(
-                link.named("Creates the schema, publication and replication slot @mirror@, and three event triggers."));
+                link.named("Creates the schema, publication and replication slot @mirror@, and four event triggers."));
         add(lines, "Mirrors", names.apply("SELECT id::regclass::text " + all + "WHERE obstacle IS NULL"));
         add(
                 lines,

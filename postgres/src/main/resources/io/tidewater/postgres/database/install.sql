@@ -18,6 +18,9 @@ CREATE TABLE IF NOT EXISTS @mirror@.excluded_columns (relation regclass, number 
 
 CREATE TABLE IF NOT EXISTS @mirror@.former_identities (relation regclass PRIMARY KEY, kind "char" NOT NULL, index regclass);
 
+-- Always empty. Inserting a row makes on_commit run when the transaction commits.
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
+
 DO $$ BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@') THEN
     EXECUTE 'CREATE PUBLICATION @mirror@' || CASE WHEN current_setting('server_version_num')::int >= 180000
@@ -29,9 +32,9 @@ CREATE OR REPLACE FUNCTION @mirror@.emit(message json) RETURNS void LANGUAGE sql
   SELECT pg_logical_emit_message(true, message_prefix, convert_to(message::text, 'UTF8')) FROM @mirror@.settings
 $$;
 
--- The tables that hold a table's rows: its partitions, or itself.
+-- The tables that hold a table's rows: its partitions, or itself. One that is being detached is its own root.
 CREATE OR REPLACE FUNCTION @mirror@.leaves(root oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
-  SELECT relid::oid FROM pg_partition_tree(root) WHERE isleaf
+  SELECT relid::oid FROM pg_partition_tree(root) WHERE isleaf AND pg_partition_root(relid) = root
   UNION SELECT oid FROM pg_class WHERE oid = root AND relkind = 'r'
 $$;
 
@@ -71,6 +74,9 @@ CREATE OR REPLACE FUNCTION @mirror@.obstacle(root oid) RETURNS text LANGUAGE sql
     WHEN EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
         AND (relpersistence <> 'p' OR relkind <> 'r'))
       THEN 'unlogged or foreign, so its changes are not in the log'
+    WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
+        WHERE inhparent = root AND child.relpersistence <> 't')
+      THEN 'inherited from, so a query of it would miss the rows of its children'
     WHEN @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}'
       THEN 'without a primary key and with a virtual generated column'
   END
@@ -82,6 +88,11 @@ CREATE OR REPLACE FUNCTION @mirror@.needs_old_rows(root oid, leaf oid) RETURNS b
   SELECT NOT @mirror@.has_virtual_column(root)
     AND (reltoastrelid <> 0 OR relreplident IN ('n', 'i') OR @mirror@.key(root) = '{}')
   FROM pg_class WHERE oid = leaf
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.is_published(leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+    WHERE p.pubname = '@mirror@' AND r.prrelid = leaf)
 $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.note_exclusions(root oid) RETURNS void LANGUAGE sql AS $$
@@ -125,11 +136,13 @@ BEGIN
   IF @mirror@.obstacle(root) = 'internal' THEN RETURN; END IF;
   PERFORM @mirror@.note_exclusions(root);
   wanted := @mirror@.obstacle(root) IS NULL;
+  IF NOT wanted AND @mirror@.is_published(root) THEN
+    RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, @mirror@.obstacle(root);
+  END IF;
   guarded := wanted AND (SELECT guard_bytes IS NOT NULL FROM @mirror@.settings);
   FOR part IN
     SELECT c.oid, c.oid::regclass AS name, c.relkind = 'r' AS holds_rows, c.relreplident,
-      EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-        WHERE p.pubname = '@mirror@' AND r.prrelid = c.oid) AS published,
+      @mirror@.is_published(c.oid) AS published,
       EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '@mirror@_guard') AS guarded
     FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(root)) || root)
   LOOP
@@ -227,7 +240,13 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE named oid[];
 BEGIN
   IF current_setting('tidewater.preparing', true) = 'on' THEN RETURN; END IF;
-  IF TG_EVENT = 'table_rewrite' THEN
+  IF TG_EVENT = 'ddl_command_start' THEN
+    -- DETACH PARTITION CONCURRENTLY hides the rows in a first commit, and fires ddl_command_end only in its second.
+    IF TG_TAG = 'ALTER TABLE' AND strpos(lower(current_query() COLLATE "C"), 'concurrently') > 0 THEN
+      INSERT INTO @mirror@.commit_hook DEFAULT VALUES;
+    END IF;
+    RETURN;
+  ELSIF TG_EVENT = 'table_rewrite' THEN
     -- Reasons 2 and 4 are a computed default and a new type: values change, and no row is logged.
     PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', oid::bigint)) FROM pg_class
     WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p' AND pg_event_trigger_table_rewrite_reason() & 6 <> 0;
@@ -257,7 +276,28 @@ BEGIN
       named := named || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND attnum > 0);
     END IF;
   END IF;
+  -- No command names the parent that gained its first child or lost its last.
+  IF TG_TAG ~ 'TABLE|SCHEMA|^DROP' THEN
+    named := named || ARRAY(SELECT oid FROM pg_class WHERE CASE WHEN relkind = 'r' AND relhassubclass
+      THEN @mirror@.is_published(oid) <> (@mirror@.obstacle(oid) IS NULL) END);
+  END IF;
   PERFORM @mirror@.announce_all(named);
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.on_commit() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  DELETE FROM @mirror@.commit_hook;
+  PERFORM @mirror@.announce_all(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhdetachpending));
+  RETURN NULL;
+END $$;
+
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = '@mirror@.commit_hook'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON @mirror@.commit_hook INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION @mirror@.on_commit();
+    ALTER TABLE @mirror@.commit_hook ENABLE ALWAYS TRIGGER on_commit;
+  END IF;
 END $$;
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @mirror@ FROM PUBLIC;
@@ -265,7 +305,7 @@ REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @mirror@ FROM PUBLIC;
 DO $$
 DECLARE event text;
 BEGIN
-  FOREACH event IN ARRAY ARRAY['ddl_command_end', 'sql_drop', 'table_rewrite'] LOOP
+  FOREACH event IN ARRAY ARRAY['ddl_command_start', 'ddl_command_end', 'sql_drop', 'table_rewrite'] LOOP
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@mirror@_' || event) THEN
       EXECUTE format('CREATE EVENT TRIGGER @mirror@_%s ON %1$s EXECUTE FUNCTION @mirror@.on_ddl()', event);
     END IF;
