@@ -52,9 +52,19 @@ needs room for a second copy, and so does freeing a dropped table. Three source 
 The host was busier during the last three runs. We had blamed the store's writes, but bursts of 150 MB delayed a sync by only 50 ms. Two other things stalled commits:
 
 - Every 15 s a sync took 80 to 135 ms, while 250 to 770 MB of purged log and old snapshot were being discarded. Deletes are now spread out.
-- The load generator's own collector paused for 50 ms every few seconds. It now uses ZGC.
+- The load generator's own collector paused for 50 ms every few seconds. ZGC removed those, but took up to a core more, and no run with it caught up. It now uses G1 with a 10 ms goal, which has not been measured.
 
-After that, few entries take over 50 ms, but the runs above did not benefit, because they never worked off the queue from their first seconds, before the code was compiled. With 24 cores busy a round trip
-takes about 20 ms, so 512 connections can carry little more than 25,000 commits a second. What to try next: more connections, waking committers off the applying thread, and warming the SQL path at start-up.
+After that, few entries take over 50 ms. What remains is headroom. The first 10 s, before the code is compiled, leave a queue of 100,000 commits or more, and the surplus that works it off is small.
+These are the rates while catching up, at `b9dfe1e` with 5M rows, one run each:
+
+| change | commits/s | the applying thread: running, and waiting for a core |
+|---|---|---|
+| None: 512 connections, 12 carrier threads | 28,000 | 53%, 19% |
+| 1,250 connections | 29,500 | 51%, 29% |
+| The same with 20 carriers and smaller entries | 24,500 | 42%, 39% |
+| The same with 3 nodes | 23,000 | 41%, 39% |
+
+We had guessed that connections were the limit. They are not: the whole machine is short of cores in bursts, and the one thread that applies entries and wakes committers is nearly always running or waiting to.
+What to try next: wake committers from another thread, run query and apply nodes at a lower priority when they share the source's machine, and warm the SQL path at start-up.
 
 COPY over 10 connections reached 1.8M rows/s at 5.2 µs of CPU a row with the store in memory, against a target of 2M. In the whole cluster, 100M rows took 89 s. A quarter of the CPU is flushing and compacting.
