@@ -52,7 +52,7 @@ final class ExpressionWriter {
         String sql = switch (expression) {
             case Expr.Constant constant -> literal(constant.constant(), constant.type());
             case Expr.Parameter _, Expr.Clock _, Expr.Hosted _ -> parameter(expression);
-            case Slot slot -> plans.use(slot);
+            case Slot slot -> plans.read(slot);
             case Expr.Element _ -> "e";
             case Expr.Each each -> "list_transform(" + write(each.array()) + ", lambda e: " + write(each.body()) + ")";
             case Call call -> early ? parameter(call) : call(call);
@@ -150,7 +150,7 @@ final class ExpressionWriter {
     }
 
     private String subquery(Expr.Subquery subquery) {
-        String query = "(" + plans.whole(subquery.query()) + ")";
+        String query = "(" + plans.subquery(subquery.query()) + ")";
         return switch (subquery.form()) {
             case SCALAR -> query;
             case EXISTS -> "EXISTS " + query;

@@ -27,6 +27,7 @@ public final class PlanWriter {
     private final Map<Slot, String> used = new HashMap<>();
     private final Map<CommonTable, String> tables = new HashMap<>();
     private final List<Plan.Scan> scans = new ArrayList<>();
+    private final OuterFloats outerFloats = new OuterFloats();
 
     /** The query with all its outputs, in order. */
     public String whole(Plan.Select query) {
@@ -59,6 +60,14 @@ public final class PlanWriter {
         return used.computeIfAbsent(slot, _ -> "c" + used.size());
     }
 
+    String read(Slot slot) {
+        return outerFloats.read(slot, use(slot));
+    }
+
+    String subquery(Plan.Select query) {
+        return outerFloats.within(query, () -> whole(query));
+    }
+
     static String clause(String keyword, String content) {
         return content.isEmpty() ? "" : keyword + content;
     }
@@ -69,16 +78,19 @@ public final class PlanWriter {
                 if (!scans.contains(scan)) {
                     scans.add(scan);
                 }
-                yield "tidewater_scan(" + scans.indexOf(scan) + ") AS s" + scans.indexOf(scan);
+                yield outerFloats.withSigns(
+                        scan, "tidewater_scan(" + scans.indexOf(scan) + ") AS s" + scans.indexOf(scan));
             }
             case Plan.Join join -> join(join);
-            default -> "(" + query(plan) + ")";
+            default -> outerFloats.withSigns(plan, "(" + query(plan) + ")");
         };
     }
 
     private String join(Plan.Join join) {
         String on = expressions.list(join.on(), " AND ");
-        String right = join.right() instanceof Plan.Join ? "(" + item(join.right()) + ")" : item(join.right());
+        String right = outerFloats.within(
+                join.right(),
+                () -> join.right() instanceof Plan.Join ? "(" + item(join.right()) + ")" : item(join.right()));
         String left = item(join.left());
         if (on.isEmpty() && join.type() == Source.JoinType.INNER) {
             return left + " CROSS JOIN " + right;

@@ -11,6 +11,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import org.jspecify.annotations.Nullable;
 
 /** Dates as days and timestamps as microseconds since 1970, in the Gregorian calendar at all times. */
@@ -106,17 +107,17 @@ public final class DateTimes {
             return fixed.getTotalSeconds();
         }
         var local = LocalDateTime.ofEpochSecond(localSeconds, 0, ZoneOffset.UTC);
-        ZoneOffsetTransition change = zone.getRules().getTransition(local);
-        ZoneOffset offset = change != null && change.isOverlap()
-                ? change.getOffsetAfter()
-                : zone.getRules().getOffset(local);
+        ZoneRules rules = ZoneHistory.rulesAt(localSeconds, zone);
+        ZoneOffsetTransition change = rules.getTransition(local);
+        ZoneOffset offset = change != null && change.isOverlap() ? change.getOffsetAfter() : rules.getOffset(local);
         return offset.getTotalSeconds();
     }
 
     private static int offsetAt(long micros, ZoneId zone) {
+        long seconds = Math.floorDiv(micros, MICROS_PER_SECOND);
         ZoneOffset offset = zone instanceof ZoneOffset fixed
                 ? fixed
-                : zone.getRules().getOffset(Instant.ofEpochSecond(Math.floorDiv(micros, MICROS_PER_SECOND)));
+                : ZoneHistory.rulesAt(seconds, zone).getOffset(Instant.ofEpochSecond(seconds));
         return offset.getTotalSeconds();
     }
 

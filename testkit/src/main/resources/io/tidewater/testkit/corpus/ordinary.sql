@@ -334,3 +334,9 @@ SELECT id, total FROM orders ORDER BY customer_id FETCH FIRST 2 ROWS WITH TIES
 SELECT name FROM customers ORDER BY name COLLATE "en-x-icu", id
 SELECT jsonb_pretty(attrs), jsonb_set(attrs, '{kg}', '1') FROM products
 SELECT id FROM orders WHERE due <@ daterange('2024-01-01', '2024-02-01')
+SELECT id, (SELECT e.f8::text || e.f4::text FROM pairs WHERE id = 1) FROM edges e
+SELECT e.id, l.* FROM edges e, LATERAL (SELECT e.f8::text, e.f4::text FROM pairs ORDER BY id LIMIT 2) l
+SELECT id FROM edges e WHERE EXISTS (SELECT FROM pairs p WHERE p.id = 1 AND (SELECT e.f8::text FROM pairs WHERE id = p.id) = '-0')
+SELECT id, (SELECT g.f8::text || g.top::text FROM pairs WHERE id = 1) FROM (SELECT id, f8, max(f4) AS top FROM edges GROUP BY id, f8) g
+SELECT id, f8::text, (SELECT count(*) FROM edges i WHERE i.f8 = e.f8 OR i.f4 < e.f4) FROM edges e GROUP BY id, f8, f4
+SELECT p.id, (SELECT e.f8::text FROM pairs WHERE id = 1) FROM pairs p LEFT JOIN edges e ON e.id = p.a * 17 + p.id % 2
