@@ -71,3 +71,9 @@ The design makes the term the epoch. Capture uses the head's epoch plus one, aft
 
 The order of the steps had a flaw. The source compared its history with the head before the quorum check, so a deposed leader could take its successor's commits for signs of an old disk,
 and tell the operator to restore it. No run showed this. The quorum is now asked first.
+
+## Ten nodes on two cores
+
+`ChaosIT` failed `fresh` and `progress` on 2 busy cores, where a restarted node took over 70 s to serve. It was first cut down to five
+nodes, which hid the fault and left CI with no chaos on replicated groups. The test is back as it was, and the system changed: ten
+JVMs were spending both cores in the optimising compiler, so nodes with less than a core each now use the first compiler alone.

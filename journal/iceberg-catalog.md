@@ -11,8 +11,11 @@ if its holder gets a key to the bucket.
 | Derive in the query node, and serve the files through it (chosen) | none | served as ranges | yes | scan bytes cross a query node |
 
 Only the second was built, so the first row is reasoned and not measured. Iceberg's own writers produce the manifests and Puffin
-files, into memory, under names with the random ids taken out, so any node derives the same names for a version. A chunk's position
-and commit time reach the reader as identity partition values, which Iceberg supplies for columns that a file lacks.
+files, into memory, under names with the random ids taken out, so any node derives the same names for a version. A file that lacks a value which
+the schema cannot supply, such as a chunk's position, is written again in memory with every column.
+
+**What failed.** Such values first reached the reader as identity partition values, which cost nothing. But PyIceberg's code fills
+those in only for columns that are selected, so a filter on an unselected `_position` could skip a large transaction without a word.
 
 **What it leaves.** A large Spark cluster is limited by one query node's network. Pre-signed URLs for whole-object files would lift
 that, but S3 clients do not follow redirects to them, so it needs the catalog's remote-signing extension.

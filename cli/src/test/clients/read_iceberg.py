@@ -84,6 +84,7 @@ for _ in range(2):
         "rates": lines(engine.rows("rates", "id,factor")),
         "open_ended": lines(engine.rows("rates", "id", "cap > 100")),
         "feed": lines(engine.rows("kinds$changes", "s,_op")),
+        "chunked_feed": lines(engine.rows("scans$changes", "id", "_position > 0")),
         "positions": [seen, engine.position("invoices"), engine.position("kinds")],
     }
     print(json.dumps(read))

@@ -1,9 +1,13 @@
 package io.tidewater.catalog;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.state.Extent;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** The bytes behind one of an Iceberg table's file names. */
 sealed interface Content {
@@ -34,6 +38,20 @@ sealed interface Content {
         @Override
         public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
             return new Extent(extent.object(), extent.offset() + offset, count).read(environment, store);
+        }
+    }
+
+    /** A Parquet file that is made again, to the same bytes, whenever it is not among those read last. */
+    record Rewritten(int length, Supplier<byte[]> rewrite) implements Content {
+        private static final Cache<Rewritten, byte[]> RECENT = Caffeine.newBuilder()
+                .maximumWeight(128 << 20)
+                .weigher((Rewritten file, byte[] _) -> file.length)
+                .expireAfterAccess(Duration.ofMinutes(1))
+                .build();
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            return Arrays.copyOfRange(RECENT.get(this, _ -> rewrite.get()), offset, offset + count);
         }
     }
 }

@@ -73,16 +73,6 @@ final class IcebergValues {
         return Double.doubleToLongBits(Double.isNaN(number) ? limit : Math.clamp(number, -limit, limit));
     }
 
-    /** A value of a {@code long} column in the form that a partition holds. */
-    static Object partitionValue(ColumnType type, Value value) {
-        long number = ((Value.OfLong) value).number();
-        return switch (type.kind()) {
-            case REAL -> Float.valueOf((float) Double.longBitsToDouble(number));
-            case DOUBLE -> Double.valueOf(Double.longBitsToDouble(number));
-            default -> literal(type, value).value();
-        };
-    }
-
     static Metrics metrics(DataFile file, List<Column> columns) {
         Map<Integer, Long> values = new TreeMap<>();
         Map<Integer, Long> nulls = new TreeMap<>();

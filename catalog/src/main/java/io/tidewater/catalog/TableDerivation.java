@@ -2,13 +2,10 @@ package io.tidewater.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
-import io.tidewater.base.Json;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.ChangeColumns;
-import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.ByteSource;
@@ -28,19 +25,15 @@ import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
@@ -55,16 +48,9 @@ final class TableDerivation {
     private static final int FORMAT_VERSION = 3;
     private static final MetricsReporter SILENT = _ -> {};
     private static final int DELETE_VECTOR_CACHE_BYTES = 1 << 20;
-    private static final int FIRST_PARTITION_FIELD = 1000;
     private static final int PARALLEL_READS = 32;
 
-    /** @param commit for a chunk of a large transaction, which lacks its position and commit time */
-    private record Part(DataFile file, Content content, Mask hidden, Optional<Commit> commit) {
-        static Part stored(DataFile file, Mask hidden, Optional<Commit> commit) {
-            return new Part(
-                    file, new Content.Stored(new Extent(file.object(), file.offset(), file.length())), hidden, commit);
-        }
-    }
+    private record Part(DataFile file, Content content, Mask hidden) {}
 
     private final Environment environment;
     private final ObjectStore store;
@@ -83,13 +69,7 @@ final class TableDerivation {
     }
 
     IcebergTable derive(UUID mirror, String location) throws IOException {
-        List<Part> parts = feed ? feedParts() : targetParts();
-        List<List<Column>> specs = Stream.concat(
-                        Stream.of(List.<Column>of()),
-                        parts.stream().map(part -> List.copyOf(constants(part).keySet())))
-                .distinct()
-                .toList();
-        var draft = new DraftTable(emptyTable(mirror, location, specs), state.version());
+        var draft = new DraftTable(emptyTable(mirror, location), state.version());
         var iceberg = new BaseTable(draft, table.schema().name(), SILENT);
         RowDelta snapshot = iceberg.newRowDelta()
                 .set("tidewater.position", Long.toString(state.applied().position()));
@@ -103,24 +83,17 @@ final class TableDerivation {
                         .operationId("deletes")
                         .build(),
                 _ -> null);
-        for (Part part : parts) {
+        PartitionSpec spec = PartitionSpec.unpartitioned();
+        for (Part part : feed ? feedParts() : targetParts()) {
             String path = "%s/data/%d.parquet".formatted(location, files.size());
             files.put(path, part.content());
-            Map<Column, Value> constants = constants(part);
-            List<Column> partitioned = List.copyOf(constants.keySet());
-            PartitionSpec spec = draft.current().spec(specs.indexOf(partitioned));
-            var partition = new PartitionData(spec.partitionType());
-            constants.forEach((column, value) ->
-                    partition.set(partitioned.indexOf(column), IcebergValues.partitionValue(column.type(), value)));
-            List<Column> described = part.commit().isPresent() ? table.schema().columns() : columns;
             snapshot.addRows(DataFiles.builder(spec)
                     .withPath(path)
                     .withFormat(FileFormat.PARQUET)
                     .withFileSizeInBytes(part.file().length())
-                    .withPartition(partition)
-                    .withMetrics(IcebergValues.metrics(part.file(), described))
+                    .withMetrics(IcebergValues.metrics(part.file(), columns))
                     .build());
-            part.hidden().forEach(row -> deletes.delete(path, row, spec, partition));
+            part.hidden().forEach(row -> deletes.delete(path, row, spec, null));
         }
         deletes.close();
         deletes.result().deleteFiles().forEach(snapshot::addDeletes);
@@ -134,42 +107,37 @@ final class TableDerivation {
         return new IcebergTable(draft.current(), metadataLocation, files);
     }
 
-    /** The columns that a file lacks and the schema cannot supply. Iceberg reads them from an identity partition. */
-    private Map<Column, Value> constants(Part part) {
-        Map<Column, Value> constants = new LinkedHashMap<>();
-        for (Column column : columns) {
-            column.initialDefault()
-                    .filter(value ->
-                            !IcebergValues.schemaDefault(column.type(), value).equals(value)
-                                    && !part.file().has(column))
-                    .ifPresent(value -> constants.put(column, value));
+    /**
+     * A file is served as stored unless it lacks a value that Iceberg's schema cannot supply: the position of a large
+     * transaction's chunk, or a default such as NaN. Then it is written again with every column, rows in place.
+     */
+    private Part part(DataFile file, List<Column> resolved, Mask hidden) {
+        boolean complete = IntStream.range(0, columns.size())
+                .allMatch(i -> file.has(columns.get(i))
+                        || resolved.get(i)
+                                .initialDefault()
+                                .equals(columns.get(i)
+                                        .initialDefault()
+                                        .map(value -> IcebergValues.schemaDefault(
+                                                columns.get(i).type(), value))));
+        if (complete) {
+            return new Part(file, new Content.Stored(new Extent(file.object(), file.offset(), file.length())), hidden);
         }
-        part.commit().ifPresent(commit -> {
-            constants.put(ChangeColumns.POSITION, new Value.OfLong(commit.position()));
-            constants.put(ChangeColumns.COMMIT_TIME, new Value.OfLong(commit.timeMicros()));
-        });
-        return constants;
+        Supplier<EncodedFile> rewrite = () -> {
+            var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
+            ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
+                    .blocks(resolved)
+                    .forEachRemaining(writer::append);
+            return writer.finish();
+        };
+        DataFile rewritten = rewrite.get().unplaced();
+        return new Part(
+                rewritten,
+                new Content.Rewritten(rewritten.length(), () -> rewrite.get().bytes()),
+                hidden);
     }
 
-    /** A column must have the same field id in every spec, which Iceberg's builder cannot arrange. */
-    private PartitionSpec identitySpec(Schema schema, int id, List<Column> partitioned) {
-        var fields = partitioned.stream()
-                .map(column -> Map.of(
-                        "name",
-                        column.name(),
-                        "transform",
-                        "identity",
-                        "source-id",
-                        column.id(),
-                        "field-id",
-                        FIRST_PARTITION_FIELD + columns.indexOf(column)))
-                .toList();
-        return PartitionSpecParser.fromJson(
-                schema, Json.MAPPER.<JsonNode>valueToTree(Map.of("spec-id", id, "fields", fields)));
-    }
-
-    /** @param specs the columns of each partition spec, the first of them without any */
-    private TableMetadata emptyTable(UUID mirror, String location, List<List<Column>> specs) {
+    private TableMetadata emptyTable(UUID mirror, String location) {
         Schema schema = IcebergValues.schema(columns);
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
                 .assignUUID(UUID.nameUUIDFromBytes(
@@ -179,19 +147,16 @@ final class TableDerivation {
                 .setCurrentSchema(schema, schema.highestFieldId())
                 .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
                 .setDefaultSortOrder(SortOrder.unsorted());
-        for (int id = 1; id < specs.size(); id++) {
-            builder.addPartitionSpec(identitySpec(schema, id, specs.get(id)));
-        }
         return builder.discardChanges().build();
     }
 
     private List<Part> targetParts() {
         var vectors = new DeleteVectors(environment, store, DELETE_VECTOR_CACHE_BYTES);
         return Lists.partition(List.copyOf(table.files().values()), PARALLEL_READS).stream()
-                .flatMap(wave -> environment
-                        .inParallel(
-                                wave, file -> Part.stored(file.file(), vectors.mask(file.deletes()), Optional.empty()))
-                        .stream())
+                .flatMap(wave ->
+                        environment
+                                .inParallel(wave, file -> part(file.file(), columns, vectors.mask(file.deletes())))
+                                .stream())
                 .toList();
     }
 
@@ -200,7 +165,7 @@ final class TableDerivation {
                 .steps()
                 .filter(step -> step.lastPosition() >= table.feed().oldestPosition())
                 .map(step -> switch (step) {
-                    case Segment segment -> Part.stored(segment.file(), expiredRows(segment), segment.commit());
+                    case Segment segment -> part(segment.file(), segment.resolve(columns), expiredRows(segment));
                     case Truncation truncation -> truncationRow(truncation);
                 })
                 .toList();
@@ -237,6 +202,6 @@ final class TableDerivation {
         EncodedFile file = new ParquetWriter(columns, List.of(ChangeColumns.POSITION.id()))
                 .append(row)
                 .finish();
-        return new Part(file.unplaced(), new Content.Derived(file.bytes()), Mask.NONE, Optional.empty());
+        return new Part(file.unplaced(), new Content.Derived(file.bytes()), Mask.NONE);
     }
 }

@@ -57,6 +57,12 @@ class IcebergIT {
                     TRUNCATE kinds;
                     INSERT INTO kinds VALUES ('ffffffff-0000-0000-0000-000000000002', true, -7, 0.5, -12345678901234567890.1234, '\\x6869',
                       '1969-07-20', '1969-07-20 20:17:40.000001', '2027-01-04 12:00:00+02')""");
+            // Large enough to be captured in chunks, which lack their position.
+            update(source, "CREATE TABLE scans (id integer PRIMARY KEY, image text); BEGIN");
+            for (int id = 0; id < 100; id++) {
+                update(source, "INSERT INTO scans VALUES (%d, '%s')".formatted(id, "x".repeat(1 << 20)));
+            }
+            update(source, "COMMIT");
             for (int id = 0; id < SHIPMENTS; id++) {
                 update(
                         source,
@@ -129,6 +135,7 @@ class IcebergIT {
                     .containsExactly(
                             "ffffffff-0000-0000-0000-000000000002|True|-7|0.5|-12345678901234567890.1234|6869|1969-07-20|1969-07-20 20:17:40.000001|2027-01-04 10:00:00");
             assertThat(texts(read.get("rates"))).containsExactlyInAnyOrder("1|nan", "2|0.5");
+            assertThat(read.get("chunked_feed")).hasSize(100);
             assertThat(texts(read.get("open_ended"))).containsExactly("1");
             assertThat(texts(read.get("feed"))).containsExactlyInAnyOrder("1|insert", "None|truncate", "-7|insert");
         }

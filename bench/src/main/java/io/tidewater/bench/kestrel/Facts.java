@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -196,8 +195,12 @@ public final class Facts {
         return mix(seed * 31 + ((long) subject << 16 | line << 8 | draw.ordinal()));
     }
 
+    /** SplitMix64. */
     private static long mix(long value) {
-        return new SplittableRandom(value).nextLong();
+        long bits = value + 0x9E3779B97F4A7C15L;
+        bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+        return bits ^ (bits >>> 31);
     }
 
     private static List<String> pairs(List<String> firsts, String joint, List<String> seconds) {

@@ -67,6 +67,9 @@ final class Writer {
         for (boolean hasRows = statement.execute(); !hasRows; hasRows = statement.getMoreResults()) {
             changed += statement.getUpdateCount();
         }
+        // Otherwise each connection's statements keep their last values alive, and every collection copies millions of
+        // them.
+        statement.clearParameters();
         if (changed != facts.lines(commit.shipment()) + 2L) {
             throw new IllegalStateException("The source changed %d rows for %s".formatted(changed, commit));
         }

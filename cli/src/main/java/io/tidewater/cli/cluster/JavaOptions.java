@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** The Java options of each role's process. */
 public final class JavaOptions {
@@ -47,6 +48,12 @@ public final class JavaOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(needs.options());
+        if (Runtime.getRuntime().availableProcessors()
+                < neighbours(config, node).count()) {
+            // With less than a core each, nodes spend their first minutes in the optimising compiler and miss
+            // heartbeats.
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         return options;
     }
 
@@ -62,11 +69,15 @@ public final class JavaOptions {
         };
     }
 
+    /** The nodes on this one's host, itself included. */
+    private static Stream<NodeSpec> neighbours(ClusterConfig config, NodeSpec node) {
+        return config.nodes().stream().filter(other -> other.host().equals(node.host()));
+    }
+
     private static long automaticHeap(ClusterConfig config, NodeSpec node) {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        int weights = config.nodes().stream()
-                .filter(other -> other.host().equals(node.host()))
+        int weights = neighbours(config, node)
                 .mapToInt(other -> needs(other.role()).weight())
                 .sum();
         Needs needs = needs(node.role());
