@@ -20,11 +20,18 @@ public record LogState(long index, long bytes, long published, Head head, Catalo
     /** What each record counts for in {@link #bytes}, apart from its changes. */
     private static final int RECORD_BYTES = 16;
 
+    private static final long CLOCK_TOLERANCE_MICROS = 1_000_000;
+
     /** The last commit, and a running hash of the history up to it. */
     public record Head(String identity, long position, long hash, long commitTimeMicros) {
-        /** Commit times never run backward, whatever the leaders' clocks do. */
+        /**
+         * Commit times do not run backward over a small difference between clocks. They do follow a clock that is put
+         * right, since a time in the future would make stale data pass for fresh until that time came.
+         */
         Head next(int digest, long timeMicros) {
-            long time = Math.max(commitTimeMicros, timeMicros);
+            long time = commitTimeMicros - timeMicros > CLOCK_TOLERANCE_MICROS
+                    ? timeMicros
+                    : Math.max(commitTimeMicros, timeMicros);
             long mixed = Hashing.murmur3_128()
                     .newHasher()
                     .putLong(hash)
