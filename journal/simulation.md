@@ -45,5 +45,5 @@ At first no seed caught the missing floor check of writers: a stale writer that 
 Reasoning about its check of retention found a third. An entry is stamped before it is sent, so one that stalled past the retention had its files deleted as soon as it landed. The log's clock now leaves stalls out.
 
 Three failures were the simulation's own. Its traffic reused keys of a type that a rolled-back transaction had widened. Its last check demanded whole answers from nodes with a tiny cache and half a second of retention,
-which rightly fail; it now asks those for their position, and a new node for the rows. And a host without threads sends one by one what a node sends 48 at a time, which made 2 of 600 seeds miss the 30 s for catching up.
-The store's delay now drops when the faults end.
+which rightly fail; it now asks those for their position, and the other nodes and a new one for the rows. And a host without threads sends one by one what a node sends 48 at a time, which made 2 of 600 seeds miss the 30 s for catching up.
+The store's delay now drops for such hosts if they also have no key cache, and only while the target tables catch up ([the measurement](final-check.md#changes-to-tests)).

@@ -26,6 +26,7 @@ record Plan(
         Duration meanGap,
         Duration traffic) {
     static final UUID MIRROR = new UUID(1, 1);
+    static final int TINY_CACHE_BYTES = 50_000;
     /** Long enough for a takeover and the cleanup after it. */
     static final Duration LONGEST_STALL = Duration.ofSeconds(14);
 
@@ -53,7 +54,7 @@ record Plan(
                 Duration.ofSeconds(pick(random, 4, 15, 100_000)),
                 limits,
                 capture,
-                pick(random, 50_000, 1 << 24, 1 << 24),
+                pick(random, TINY_CACHE_BYTES, 1 << 24, 1 << 24),
                 random.nextBoolean(),
                 pick(random, 0, 2, 10, 25) / 100.0,
                 pick(random, 0, 2, 10) / 1000.0,

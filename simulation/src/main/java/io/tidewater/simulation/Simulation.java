@@ -5,6 +5,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.query.snapshot.Database;
 import io.tidewater.query.snapshot.FollowerOptions;
+import io.tidewater.query.snapshot.Mirror;
 import io.tidewater.query.snapshot.MirrorFollower;
 import io.tidewater.simulation.check.Analysts;
 import io.tidewater.simulation.check.Ledger;
@@ -97,6 +98,10 @@ public final class Simulation {
                 FRESH, Promise.FRESH, () -> allServe(Database.LIVE), () -> "live views stay behind " + positions());
         readCold(Database.LIVE);
         operator.kill();
+        if (!plan.threaded() && plan.limits().keyCacheBytes() == 0) {
+            // Such a host fetches keys for every round, one by one, where a real node asks for them all at once.
+            network.shortenDelays();
+        }
         new ApplyControl(clock, network.connect(clock), Plan.MIRROR).setPaused(false, FRESH);
         requireWithin(
                 FRESH,
@@ -104,6 +109,11 @@ public final class Simulation {
                 () -> allServe(Database.APPLIED),
                 () -> "target tables stay behind " + positions());
         readCold(Database.APPLIED);
+        // A read that must fetch the same bytes again and again may rightly outlast the retention.
+        if (plan.queryCacheBytes() > Plan.TINY_CACHE_BYTES) {
+            readWarm(Database.LIVE);
+            readWarm(Database.APPLIED);
+        }
         // Waiting out the retention takes a while.
         if (random.nextInt(4) == 0) {
             requireTidy();
@@ -169,6 +179,17 @@ public final class Simulation {
     private boolean allServe(Database database) {
         return cluster.mirrors().stream()
                 .allMatch(mirror -> analysts.position(mirror, database).equals(OptionalLong.of(source.position())));
+    }
+
+    /** The nodes that went through the faults must show everything again. */
+    private void readWarm(Database database) {
+        for (Mirror mirror : List.copyOf(cluster.mirrors())) {
+            requireWithin(
+                    FRESH,
+                    Promise.FRESH,
+                    () -> analysts.read(mirror, database, () -> {}).isPresent(),
+                    () -> "reads of %s keep failing %s".formatted(database, positions()));
+        }
     }
 
     /** A node that starts now, and has time and memory enough, must show everything. */

@@ -26,9 +26,11 @@ public final class Network {
         this.longestStall = longestStall;
     }
 
-    /** Without faults and almost without delay, since a host without threads sends one by one what a node sends at once. */
     public void heal() {
         setShares(0, 0);
+    }
+
+    public void shortenDelays() {
         mostLatencyMillis = 3;
     }
 
