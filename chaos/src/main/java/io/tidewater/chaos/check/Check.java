@@ -21,9 +21,13 @@ public enum Check {
             AnswerChecks::prefix),
     FEED("Each read of a feed shows every change up to its position, once and in order.", AnswerChecks::feed),
     SOURCE("The source's tables end up as those same commits leave them.", AnswerChecks::source),
+    READ_ERRORS("A read fails only with an error that a fault explains.", AnswerChecks::errors),
     ONE_POSITION("A read reports one position, at or after tidewater.min_position.", PositionChecks::single),
     MONOTONIC("No read is behind one that finished before it began, on any query node.", PositionChecks::monotonic),
     FRESH("When healthy, live holds every commit acknowledged over 30 s ago.", LivenessChecks::fresh),
+    MAX_STALENESS(
+            "No read lacks a commit acknowledged longer ago than tidewater.max_staleness.",
+            LivenessChecks::maxStaleness),
     PROGRESS(
             "Once faults are healed, the cluster is healthy and new commits reach the mirror.",
             LivenessChecks::progress),

@@ -4,6 +4,7 @@ import io.tidewater.chaos.history.Change;
 import io.tidewater.chaos.history.Digest;
 import io.tidewater.chaos.history.Digest.Operation;
 import io.tidewater.chaos.history.Event.Transaction;
+import io.tidewater.chaos.history.Noise;
 import io.tidewater.chaos.history.Probe;
 import io.tidewater.chaos.history.Table;
 import java.util.EnumMap;
@@ -12,7 +13,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs commits on plain maps, and remembers the answer to every probe at every position. */
 final class Model {
@@ -37,7 +40,7 @@ final class Model {
         return switch (probe.kind()) {
             case ROWS -> state.rows;
             case OVERDRAWN -> state.overdrawn;
-            case COLUMNS -> new Digest(state.rows.rows(), state.rows.hash() + state.rows.rows() * state.columnsHash);
+            case COLUMNS -> new Digest(state.rows.rows(), state.rows.hash() + state.otherColumnsHash);
             case FEED -> state.feed.minus(rows.at(Math.min(position, probe.after())).feed);
             case ORDERED_FEED -> state.orderedFeed;
         };
@@ -47,17 +50,18 @@ final class Model {
         return Objects.requireNonNull(tables.get(table));
     }
 
-    private record State(Digest rows, Digest overdrawn, long columnsHash, Digest feed, Digest orderedFeed) {
+    private record State(Digest rows, Digest overdrawn, long otherColumnsHash, Digest feed, Digest orderedFeed) {
         static final State EMPTY = new State(Digest.EMPTY, Digest.EMPTY, 0, Digest.EMPTY, Digest.EMPTY);
     }
 
-    private record Row(long amount, long hash) {}
+    private record Row(long amount, long hash, Supplier<byte @Nullable []> note) {}
 
     private static final class Rows {
         private final NavigableMap<Long, Row> byId = new TreeMap<>();
         private final Map<String, Integer> addedColumns = new HashMap<>();
         private final NavigableMap<Long, State> states = new TreeMap<>();
         private Digest all = Digest.EMPTY;
+        private long notesHash;
         private Digest overdrawn = Digest.EMPTY;
         private Digest feed = Digest.EMPTY;
         private Digest orderedFeed = Digest.EMPTY;
@@ -69,22 +73,24 @@ final class Model {
 
         void apply(long position, long txn, Change change) {
             switch (change) {
-                case Change.Put put -> put(position, txn, put.id(), put.amount());
+                case Change.Put put ->
+                    put(position, txn, put.id(), put.amount(), () -> Noise.bytes(txn, put.noteBytes()));
                 case Change.Load load ->
                     LongStream.rangeClosed(load.first(), load.last())
-                            .forEach(id -> put(position, txn, id, load.amount()));
+                            .forEach(id -> put(position, txn, id, load.amount(), () -> null));
                 case Change.Add add ->
                     range(add.first(), add.last())
-                            .forEach((id, row) -> put(position, txn, id, row.amount + add.amount()));
+                            .forEach((id, row) -> put(position, txn, id, row.amount + add.amount(), row.note));
                 case Change.Delete delete ->
                     range(delete.first(), delete.last()).forEach((id, _) -> delete(position, id));
                 case Change.Move move ->
                     range(move.from(), move.from()).forEach((id, row) -> {
                         delete(position, id);
-                        put(position, txn, move.to(), row.amount);
+                        put(position, txn, move.to(), row.amount, row.note);
                     });
                 case Change.Truncate _ -> {
                     byId.clear();
+                    notesHash = 0;
                     all = Digest.EMPTY;
                     overdrawn = Digest.EMPTY;
                     log(Digest.changeHash(position, Operation.TRUNCATE, 0, 0));
@@ -97,18 +103,19 @@ final class Model {
             long columnsHash = addedColumns.entrySet().stream()
                     .mapToLong(column -> Digest.columnHash(column.getKey(), column.getValue()))
                     .sum();
-            states.put(position, new State(all, overdrawn, columnsHash, feed, orderedFeed));
+            states.put(position, new State(all, overdrawn, notesHash + all.rows() * columnsHash, feed, orderedFeed));
         }
 
         private Map<Long, Row> range(long first, long last) {
             return new TreeMap<>(byId.subMap(first, true, last, true));
         }
 
-        private void put(long position, long txn, long id, long amount) {
-            var row = new Row(amount, Digest.rowHash(id, txn, amount));
+        private void put(long position, long txn, long id, long amount, Supplier<byte @Nullable []> note) {
+            var row = new Row(amount, Digest.rowHash(id, txn, amount), note);
             boolean existed = remove(id);
             byId.put(id, row);
             all = all.with(row.hash);
+            notesHash += Digest.noteHash(id, note.get());
             overdrawn = amount < 0 ? overdrawn.with(row.hash) : overdrawn;
             log(Digest.changeHash(position, existed ? Operation.UPDATE : Operation.INSERT, id, row.hash));
         }
@@ -122,6 +129,7 @@ final class Model {
             Row row = byId.remove(id);
             if (row != null) {
                 all = all.without(row.hash);
+                notesHash -= Digest.noteHash(id, row.note.get());
                 overdrawn = row.amount < 0 ? overdrawn.without(row.hash) : overdrawn;
             }
             return row != null;

@@ -10,6 +10,7 @@ import io.tidewater.chaos.history.Probe;
 import io.tidewater.chaos.history.Probe.Kind;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.history.Table;
+import io.tidewater.chaos.history.Times;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.postgresql.PGConnection;
 /** Reads one database on one query node, and records what it was told. */
 final class Analyst implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final long MAX_STALENESS = 4 * Times.SECOND;
     private static final AtomicLong SESSIONS = new AtomicLong();
 
     private final Recorder recorder;
@@ -51,20 +53,29 @@ final class Analyst implements AutoCloseable {
                     });
         }
         if (random.nextInt(3) == 0) {
-            probes.add(Probe.of(Table.SHIFTING, Kind.COLUMNS));
+            probes.add(Probe.of(random.nextInt(8) == 0 ? Table.ITEMS : Table.SHIFTING, Kind.COLUMNS));
         }
         boolean waits = session.database().equals(Session.LIVE) && random.nextInt(20) == 0;
-        return read(probes, waits ? recentCommit : 0);
+        return read(probes, waits ? recentCommit : 0, random.nextInt(5) == 0 ? MAX_STALENESS : 0, () -> {});
+    }
+
+    /** Holds one REPEATABLE READ block open while its files are replaced, and perhaps deleted. */
+    Optional<Read> readSlowly(Runnable betweenStatements) {
+        List<Probe> probes = List.of(
+                Probe.of(Table.SHIFTING, Kind.COLUMNS),
+                Probe.of(Table.ITEMS, Kind.ROWS),
+                Probe.of(Table.BULK, Kind.ROWS));
+        return read(probes, 0, 0, betweenStatements);
     }
 
     Optional<Read> readEverything() {
         List<Probe> probes = new ArrayList<>();
         for (Table table : Table.values()) {
-            Stream.of(Kind.ROWS, Kind.OVERDRAWN, Kind.FEED).forEach(kind -> probes.add(Probe.of(table, kind)));
+            Stream.of(Kind.ROWS, Kind.OVERDRAWN, Kind.FEED, Kind.COLUMNS)
+                    .forEach(kind -> probes.add(Probe.of(table, kind)));
         }
-        probes.add(Probe.of(Table.SHIFTING, Kind.COLUMNS));
         probes.add(Probe.of(Table.ITEMS, Kind.ORDERED_FEED));
-        return read(probes, 0);
+        return read(probes, 0, 0, () -> {});
     }
 
     boolean sees(long transaction) {
@@ -88,11 +99,15 @@ final class Analyst implements AutoCloseable {
         });
     }
 
-    private Optional<Read> read(List<Probe> probes, long minPosition) {
+    private Optional<Read> read(List<Probe> probes, long minPosition, long maxStaleness, Runnable betweenStatements) {
         return attempt(() -> {
             link.run(
                     "SET statement_timeout = '10s'; SET tidewater.min_position = %d; SET tidewater.read_when_cut_off = %s"
                             .formatted(minPosition, session.cutOffAllowed() ? "on" : "off"));
+            link.run(
+                    maxStaleness == 0
+                            ? "RESET tidewater.max_staleness"
+                            : "SET tidewater.max_staleness = '%ds'".formatted(maxStaleness / Times.SECOND));
             List<Long> positions = new ArrayList<>();
             List<Answer> answers = new ArrayList<>();
             long start = recorder.now();
@@ -108,6 +123,7 @@ final class Analyst implements AutoCloseable {
                         case ROWS, OVERDRAWN, FEED -> answers.addAll(Probes.sums(link, List.of(probe), positions));
                     }
                     positions.add(reportedPosition());
+                    betweenStatements.run();
                 }
                 link.run("COMMIT");
             }
@@ -116,6 +132,7 @@ final class Analyst implements AutoCloseable {
                     recorder.now(),
                     session,
                     minPosition,
+                    maxStaleness,
                     positions.stream().distinct().toList(),
                     answers);
             recorder.add(read);

@@ -48,7 +48,8 @@ final class Probes {
     static Answer columns(Link link, Probe probe) throws SQLException {
         var digest = new AtomicReference<>(Digest.EMPTY);
         link.query("SELECT * FROM " + probe.table().sqlName(), row -> {
-            long hash = Digest.rowHash(row.getLong("id"), row.getLong("txn"), row.getLong("amount"));
+            long hash = Digest.rowHash(row.getLong("id"), row.getLong("txn"), row.getLong("amount"))
+                    + Digest.noteHash(row.getLong("id"), row.getBytes("note"));
             ResultSetMetaData columns = row.getMetaData();
             for (int column = FIXED_COLUMNS + 1; column <= columns.getColumnCount(); column++) {
                 hash += Digest.columnHash(columns.getColumnName(column), row.getLong(column));

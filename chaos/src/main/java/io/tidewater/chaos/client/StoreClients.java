@@ -3,6 +3,7 @@ package io.tidewater.chaos.client;
 import io.tidewater.chaos.history.Event.StoreCall;
 import io.tidewater.chaos.history.Event.StoreCall.Reply;
 import io.tidewater.chaos.history.Event.StoreCall.Verb;
+import io.tidewater.chaos.history.Noise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectInfo;

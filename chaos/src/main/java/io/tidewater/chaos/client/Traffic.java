@@ -41,6 +41,9 @@ public final class Traffic {
     private static final Duration BETWEEN_GIANTS = Duration.ofSeconds(15);
     private static final Duration BETWEEN_DDL = Duration.ofMillis(700);
     private static final Duration BETWEEN_STATUSES = Duration.ofMillis(500);
+    /** Two of these can outlast a run's {@code tables.retention}. */
+    private static final Duration LONGEST_THOUGHT = Duration.ofSeconds(18);
+
     private static final String AT_BOUND = "53000";
 
     private final Endpoints endpoints;
@@ -81,6 +84,8 @@ public final class Traffic {
             read(new Analyst(endpoints, recorder, node, Session.LIVE, false), BETWEEN_READS);
             read(new Analyst(endpoints, recorder, node, Session.APPLIED, false), BETWEEN_READS);
             read(new Analyst(endpoints, recorder, node, Session.LIVE, true), BETWEEN_READS.multipliedBy(3));
+            readSlowly(new Analyst(endpoints, recorder, node, Session.LIVE, false));
+            readSlowly(new Analyst(endpoints, recorder, node, Session.APPLIED, false));
         }
         for (S3Location location : eachStoreNode()) {
             var store = S3ObjectStore.open(endpoints.config(), location);
@@ -171,6 +176,15 @@ public final class Traffic {
                 pace,
                 analyst::close,
                 random -> analyst.readSomething(random, recentPosition.get()).isPresent());
+    }
+
+    private void readSlowly(Analyst analyst) {
+        loop(
+                BETWEEN_READS,
+                analyst::close,
+                random -> analyst.readSlowly(() -> Environment.SYSTEM.await(
+                                stopping, Duration.ofMillis(random.nextLong(LONGEST_THOUGHT.toMillis()))))
+                        .isPresent());
     }
 
     private boolean sampleStatus() {

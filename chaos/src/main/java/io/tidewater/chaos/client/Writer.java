@@ -3,6 +3,7 @@ package io.tidewater.chaos.client;
 import io.tidewater.chaos.history.Change;
 import io.tidewater.chaos.history.Event.Transaction;
 import io.tidewater.chaos.history.Event.Transaction.Outcome;
+import io.tidewater.chaos.history.Noise;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.history.Table;
 import java.io.IOException;
@@ -22,7 +23,7 @@ import org.postgresql.PGConnection;
 final class Writer implements AutoCloseable {
     static final String ROLLED_BACK = "rolled back";
 
-    private static final String OUTCOME_UNKNOWN = "40003";
+    private static final String OUTCOME_UNKNOWN = "40003|08...|57P0[12]";
 
     private final Endpoints endpoints;
     private final Recorder recorder;
@@ -81,10 +82,10 @@ final class Writer implements AutoCloseable {
         return Optional.of(transaction);
     }
 
-    /** Whether an error in reply to COMMIT promises that nothing was committed. Classes 08 and 57P are lost connections. */
+    /** Whether an error in reply to COMMIT promises that nothing was committed. Class 08, 57P01 and 57P02 are lost connections. */
     private static boolean isRefusal(Exception failure) {
         String state = failure instanceof SQLException sql ? sql.getSQLState() : null;
-        return state != null && !state.equals(OUTCOME_UNKNOWN) && !state.startsWith("08") && !state.startsWith("57P");
+        return state != null && !state.matches(OUTCOME_UNKNOWN);
     }
 
     private void execute(long txn, Change change) throws SQLException, IOException {

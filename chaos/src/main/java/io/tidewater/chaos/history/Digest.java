@@ -1,5 +1,8 @@
 package io.tidewater.chaos.history;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** A count of rows and a hash of them. Each hash is given twice, in Java for the model and in SQL for the mirror. */
 public record Digest(long rows, long hash) {
     public static final Digest EMPTY = new Digest(0, 0);
@@ -34,6 +37,10 @@ public record Digest(long rows, long hash) {
 
     public static long columnHash(String name, long value) {
         return name.hashCode() * value;
+    }
+
+    public static long noteHash(long id, byte @Nullable [] note) {
+        return (id + 7) * Arrays.hashCode(note);
     }
 
     public Digest with(long rowHash) {

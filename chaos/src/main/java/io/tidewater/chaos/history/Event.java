@@ -30,8 +30,18 @@ public sealed interface Event {
         }
     }
 
-    /** @param positions every position that the node reported for this read, by function or as a parameter status */
-    record Read(long start, long end, Session session, long minPosition, List<Long> positions, List<Answer> answers)
+    /**
+     * @param maxStaleness in microseconds, or 0 for none
+     * @param positions every position that the node reported for this read, by function or as a parameter status
+     */
+    record Read(
+            long start,
+            long end,
+            Session session,
+            long minPosition,
+            long maxStaleness,
+            List<Long> positions,
+            List<Answer> answers)
             implements Event {
         public long position() {
             return positions.getFirst();

@@ -10,7 +10,7 @@ public record Probe(Table table, Kind kind, long after) {
         ROWS,
         /** The rows with a negative amount. A filter must not revive a replaced row. */
         OVERDRAWN,
-        /** All rows, with the names and values of added columns. */
+        /** All rows, with their notes, and the names and values of added columns. */
         COLUMNS,
         FEED,
         /** The whole feed, with a hash that depends on its order. */

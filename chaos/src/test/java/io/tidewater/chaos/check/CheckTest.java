@@ -8,6 +8,7 @@ import io.tidewater.chaos.history.Digest;
 import io.tidewater.chaos.history.Digest.Operation;
 import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Event.Answer;
+import io.tidewater.chaos.history.Event.FailedRead;
 import io.tidewater.chaos.history.Event.Injected;
 import io.tidewater.chaos.history.Event.Ledger;
 import io.tidewater.chaos.history.Event.Read;
@@ -23,6 +24,7 @@ import io.tidewater.chaos.history.Event.Transaction;
 import io.tidewater.chaos.history.Event.Transaction.Outcome;
 import io.tidewater.chaos.history.Fault;
 import io.tidewater.chaos.history.History;
+import io.tidewater.chaos.history.Noise;
 import io.tidewater.chaos.history.Probe;
 import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.history.Table;
@@ -136,11 +138,46 @@ class CheckTest {
     void aColumnThatAppearsEarlyIsNoPrefix() {
         committed(3, 13, 3, new Change.AddColumn(Table.ITEMS, "c", 4));
         var widened = new Answer(
-                Probe.of(Table.ITEMS, Probe.Kind.COLUMNS), new Digest(1, SECOND_ROW + Digest.columnHash("c", 4)));
+                Probe.of(Table.ITEMS, Probe.Kind.COLUMNS),
+                new Digest(1, SECOND_ROW + Digest.noteHash(1, new byte[0]) + Digest.columnHash("c", 4)));
         read(5, 13, widened);
         assertThat(failed()).isEmpty();
         read(4, 12, widened);
         assertThat(failed()).containsExactly(Check.PREFIX);
+    }
+
+    @Test
+    void aWrongNoteIsNoPrefix() {
+        committed(3, 13, 3, new Change.Put(Table.BALLAST, 1, 0, 9));
+        Probe probe = Probe.of(Table.BALLAST, Probe.Kind.COLUMNS);
+        long row = Digest.rowHash(1, 3, 0);
+        read(4, 13, new Answer(probe, new Digest(1, row + Digest.noteHash(1, Noise.bytes(3, 9)))));
+        assertThat(failed()).isEmpty();
+        read(5, 13, new Answer(probe, new Digest(1, row + Digest.noteHash(1, Noise.bytes(2, 9)))));
+        assertThat(failed()).containsExactly(Check.PREFIX);
+    }
+
+    @Test
+    void aTableThatWasReadMustNotGoMissing() {
+        events.add(new FailedRead(0, 1, "query-1", Session.LIVE, "42P01", ""));
+        read(3, 12);
+        events.add(new FailedRead(4 * SECOND, 5 * SECOND, "query-1", Session.LIVE, "57P03", ""));
+        assertThat(failed()).isEmpty();
+        events.add(new FailedRead(4 * SECOND, 5 * SECOND, "query-1", Session.LIVE, "42P01", ""));
+        assertThat(failed()).containsExactly(Check.READ_ERRORS);
+    }
+
+    @Test
+    void aReadKeepsToItsMaxStaleness() {
+        Session session = session(Session.LIVE, true);
+        events.add(new Read(5 * SECOND, 5 * SECOND, session, 0, 4 * SECOND, List.of(11L), List.of()));
+        assertThat(failed()).isEmpty();
+        events.add(new Read(7 * SECOND, 7 * SECOND, session, 0, 4 * SECOND, List.of(11L), List.of()));
+        assertThat(failed()).containsExactly(Check.MAX_STALENESS);
+        events.add(new Injected(-9 * SECOND, -5 * SECOND, Fault.CLOCK_JUMP, List.of("source-1"), ""));
+        assertThat(failed()).containsExactly(Check.MAX_STALENESS);
+        events.add(new Injected(0, 2 * SECOND, Fault.CLOCK_JUMP, List.of("source-1"), ""));
+        assertThat(failed()).isEmpty();
     }
 
     @Test
@@ -172,13 +209,13 @@ class CheckTest {
 
     @Test
     void aReadHasOnePosition() {
-        events.add(new Read(0, 1, session(Session.LIVE, false), 0, List.of(11L, 12L), List.of()));
+        events.add(new Read(0, 1, session(Session.LIVE, false), 0, 0, List.of(11L, 12L), List.of()));
         assertThat(failed()).containsExactly(Check.ONE_POSITION);
     }
 
     @Test
     void aReadIncludesItsMinPosition() {
-        events.add(new Read(0, 1, session(Session.LIVE, false), 12, List.of(11L), List.of()));
+        events.add(new Read(0, 1, session(Session.LIVE, false), 12, 0, List.of(11L), List.of()));
         assertThat(failed()).containsExactly(Check.ONE_POSITION);
     }
 
@@ -309,7 +346,7 @@ class CheckTest {
     }
 
     private void read(long second, Session session, long position, Answer... answers) {
-        events.add(new Read(second * SECOND, second * SECOND + 1, session, 0, List.of(position), List.of(answers)));
+        events.add(new Read(second * SECOND, second * SECOND + 1, session, 0, 0, List.of(position), List.of(answers)));
     }
 
     private Session session(String database, boolean cutOffAllowed) {
