@@ -186,6 +186,8 @@ public final class Run {
 
     private int checkAnswers() throws SQLException {
         System.out.println("Checking answers, and comparing the mirror with the source.");
+        // Apply would replace the pending files under verify, which may take longer than the short retention.
+        cluster.awaitApplied(writers.lastPosition());
         long began = Micros.now();
         cluster.verify().forEach(this::violation);
         result("verify_seconds", Micros.secondsSince(began));

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> basePort, Map<String, String> settings) {
     private static final int MAX_NODES = Ports.RANGE / NodeSpec.PORTS;
 
+    private static final int DEFAULT_NODES = 10;
+
     public ClusterPlan {
         nodeCounts.forEach((role, count) -> {
             if (role == Role.SOURCE ? count != 1 && count != 3 : count < 1) {
@@ -45,7 +47,13 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
     ClusterConfig create(Path dir) {
         boolean outsideSource = settings.containsKey(Settings.SOURCE_URL.name());
         boolean outsideStore = settings.containsKey(Settings.STORE_URL.name());
-        int base = basePort.orElseGet(Ports::freeBase);
+        int mostNodes = Math.min(
+                MAX_NODES,
+                DEFAULT_NODES
+                        + nodeCounts.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum());
+        int base = basePort.orElseGet(() -> Ports.freeBase(mostNodes * NodeSpec.PORTS));
         List<NodeSpec> nodes = new ArrayList<>();
         for (Role role : Role.values()) {
             int count = switch (role) {

@@ -12,22 +12,22 @@ import java.util.stream.IntStream;
 final class Ports {
     static final String LOOPBACK = "127.0.0.1";
     static final int RANGE = 500;
-    /** Ranges end below 32768, where Linux starts to hand out ports to clients. */
     private static final int FIRST_BASE = 10_000;
+    /** Linux hands out ports to clients from 32768, and some hosts from here, where they could take a stopped node's. */
+    private static final int FIRST_CLIENT_PORT = 16_384;
 
-    private static final int RANGES = 20;
+    private static final int ATTEMPTS = 500;
 
     private Ports() {}
 
-    /** Starts at a random range, so that clusters made at the same moment seldom choose the same one. */
-    static int freeBase() {
-        int start = ThreadLocalRandom.current().nextInt(RANGES);
-        return IntStream.range(start, start + RANGES)
-                .map(range -> FIRST_BASE + range % RANGES * RANGE)
-                .filter(base -> IntStream.range(base, base + RANGE).allMatch(Ports::isFree))
+    /** Any port may be the base, so that clusters made at the same moment seldom want the same ones. */
+    static int freeBase(int portsNeeded) {
+        return ThreadLocalRandom.current()
+                .ints(ATTEMPTS, FIRST_BASE, FIRST_CLIENT_PORT - RANGE)
+                .filter(base -> IntStream.range(base, base + portsNeeded).allMatch(Ports::isFree))
                 .findFirst()
-                .orElseThrow(() ->
-                        new UserError("No range of %d ports is free. Choose one with --base-port.".formatted(RANGE)));
+                .orElseThrow(() -> new UserError(
+                        "No range of %d ports is free. Choose one with --base-port.".formatted(portsNeeded)));
     }
 
     static void requireFree(NodeSpec node) {
