@@ -64,7 +64,12 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
             };
             grow(nodes, role, count, base, dir);
         }
-        ClusterConfig config = ClusterConfig.generate(nodes, settings);
+        Map<String, String> fitted = new HashMap<>(settings);
+        if (Runtime.getRuntime().availableProcessors() < nodes.size()) {
+            // At their usual pace, head checks alone would fill a machine this small.
+            fitted.putIfAbsent("query.head_check_interval", "50ms");
+        }
+        ClusterConfig config = ClusterConfig.generate(nodes, fitted);
         return outsideStore ? config.withSecrets(withOutsideKeys(config.secrets())) : config;
     }
 

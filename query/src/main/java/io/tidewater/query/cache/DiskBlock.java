@@ -21,6 +21,9 @@ record DiskBlock(Path path, int size, int[] checksums) implements Block {
         var block = new DiskBlock(path, bytes.length, checksums);
         try (var out = new FileOutputStream(path.toFile())) {
             out.write(bytes);
+            // Not for safety. Left to the kernel, gigabytes of cache are written at once, and every sync on the disk
+            // waits.
+            out.getFD().sync();
         } catch (IOException e) {
             block.evicted();
             throw e;
