@@ -2,7 +2,7 @@
 
 ## The problem
 
-25,000 commits a second of 25 rows each, with a p99 under 100 ms, in about 7 cores, on a disk shared with three store replicas. **We hold the rate on one node, barely, and miss both other targets.**
+25,000 commits a second of 25 rows each, with a p99 under 100 ms, in about 7 cores, on a disk shared with three store replicas. The runs here held the rate on one node, barely, and missed both other targets. [Later ones](holding-the-peak.md) found causes outside the source.
 
 ## The design
 
@@ -52,7 +52,7 @@ needs room for a second copy, and so does freeing a dropped table. Three source 
 The host was busier during the last three runs. We had blamed the store's writes, but bursts of 150 MB delayed a sync by only 50 ms. Two other things stalled commits:
 
 - Every 15 s a sync took 80 to 135 ms, while 250 to 770 MB of purged log and old snapshot were being discarded. Deletes are now spread out.
-- The load generator's own collector paused for 50 ms every few seconds. ZGC removed those, but took up to a core more, and no run with it caught up. It now uses G1 with a 10 ms goal, which has not been measured.
+- The load generator's own collector paused for 50 ms every few seconds. ZGC removed those, but took up to a core more, and no run with it caught up. [What mended it](holding-the-peak.md) was making less garbage.
 
 After that, few entries take over 50 ms. What remains is headroom. The first 10 s, before the code is compiled, leave a queue of 100,000 commits or more, and the surplus that works it off is small.
 These are the rates while catching up, at `b9dfe1e` with 5M rows, one run each:

@@ -1,0 +1,48 @@
+# Holding the peak on one machine
+
+The mirror met its own targets at [the baseline](baseline.md). What kept the main job from counting was the commit gate, and two of its
+three causes were outside the source. All runs are on 32-core AMD EPYC virtual machines.
+
+## The load generator
+
+| generator | its cores | result at 25,000 commits/s |
+|---|---|---|
+| G1, 512 connections (`7b8dd97`) | 4.3 | Commit p99 0.9 to 1.6 s. It paused for 50 ms every few seconds. |
+| ZGC, 1,250 connections (`462f80a`) | 8.5 to 9.3 | 41 to 67% of commits acknowledged in three runs. Its collector alone took 4.4 cores. |
+| G1 with a 10 ms goal, binary numerics, parameters cleared after use (`2d3aa74`) | 3.7 | Commit p99 30 ms over 30 s, with 10M starting rows. |
+
+We blamed the collector and changed it, which made things worse. The garbage was the cause: over half of it was pgjdbc converting
+decimals through `BigInteger`, and each connection's 36 statements kept their last parameters alive. The last row's changes were not
+measured one by one.
+
+The three ZGC runs alternated with the baseline on a contended host, where the baseline acknowledged none of the commits due in its window
+once, 83% once, and once ended without a report. Dashboard p50 was 51 ms against 71 and 84. The final commit was not alternated with the baseline.
+
+## The cache that nobody synced
+
+The first run at full size (`2d3aa74`) held every figure for 277 s, and then commits and capture all but stopped for 12 s: commit p99 8.9 s,
+worst staleness 7.2 s, dashboard p99 80 ms. We took it for a neighbour on the host. The second run (`d1b7e59`, stopped early) stalled at the same
+second, and `vmstat` showed 8 s of writes at 800 MB/s with half the cores waiting for the disk. The query nodes' disk caches held 6.4 GB
+that had never been synced. This kernel keeps dirty pages for ten minutes, until they pass a tenth of memory, and then wrote them all while every `fsync` queued
+behind. Each cached block is now synced as it is written. No run of two minutes could have shown this.
+
+The third run (`6c99b78`) had no such stall. Its longest gap between commits was 244 ms and its commit p99 139 ms, which still misses the gate of 100 ms.
+What is left has not been profiled. The disk takes about 200 MB/s throughout, about half of it from the source.
+
+## Draining a backlog: a miss
+
+`tidewater bench drain --start-rows 2M --warm-up 10s --rows 20M --analysts 20`, alternately:
+
+| commit | million rows/s | CPU-s for each million |
+|---|---|---|
+| `7b8dd97` | 0.96 (contended host), 1.19, 1.15 | 3.2, 2.4, 2.5 |
+| `71cf479` | 1.02, 1.07, 1.06 | 3.3, 3.0, 3.2 |
+
+The target is 2.5M rows/s, and the later commit is a little slower and dearer. It has not been profiled. Alone, capture drains 6.1M rows/s and apply 3.5M.
+The 19 s here include a store that has just restarted, with cold code, and up to 10 s of `apply.interval`, so a larger backlog is the first thing to try.
+
+## Two cores
+
+With a head check every 5 ms, the demo on two cores acknowledged 58% of its 50 commits a second. With 50 ms it acknowledged all, so `up` now
+chooses that where there are fewer cores than nodes. It cut `ChaosIT`'s first recovery there from 118 s to 78 s, in a run that we stopped
+before its end, so that test is not known to pass on two cores.
