@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tidewater-capture</artifactId>
   <description>Pushes committed changes into the change logs and publishes them in the metalog.</description>

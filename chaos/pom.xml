@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tidewater-chaos</artifactId>
   <description>Injects faults into a real cluster and checks what clients saw against each promise.</description>

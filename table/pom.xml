@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tidewater-table</artifactId>
   <description>Schemas, Parquet segments, keys, masks, pruning and what the log entries say.</description>
