@@ -1,6 +1,8 @@
 package io.tidewater.bench.scenario;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Role;
 import io.tidewater.base.UserError;
@@ -13,9 +15,11 @@ import io.tidewater.bench.kestrel.Workload;
 import io.tidewater.bench.measure.Figures;
 import io.tidewater.bench.measure.Timeline;
 import io.tidewater.bench.measure.Timeline.Sample;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Lets {@code rows} pile up in the source's log while the store is stopped, and times their way to the target tables. */
@@ -37,13 +41,27 @@ public record Drain(long rows) implements Scenario {
         double millionRows = (run.writers().lastPosition() - first) * Workload.ROWS_PER_SHIPMENT / 1e6;
 
         Threads starting = Threads.start("store", stores.size(), index -> cluster.start(stores.get(index)));
-        run.timeline()
-                .record(cluster.await(
-                        "the store",
-                        status ->
-                                status.nodes().stream().anyMatch(node -> node.role() == Role.STORE && node.serving())));
+        // The store takes requests soon after it has a leader, and before its nodes have checked their disks.
+        run.timeline().record(cluster.await("the store", status -> hasStore(status, NodeStatus::leader)));
         long start = Micros.now();
-        cluster.awaitApplied(run.writers().lastPosition());
+        long last = run.writers().lastPosition();
+        Map<String, Double> milestones = new LinkedHashMap<>();
+        cluster.await("apply", status -> {
+            long captured = Objects.requireNonNullElse(status.capturedPosition(), 0L);
+            long applied = Objects.requireNonNullElse(status.appliedPosition(), 0L);
+            double now = Figures.rounded(Micros.secondsSince(start));
+            ImmutableMap.of(
+                            "first_captured",
+                            captured > first,
+                            "store_checked",
+                            hasStore(status, NodeStatus::serving),
+                            "first_applied",
+                            applied > first,
+                            "all_captured",
+                            captured >= last)
+                    .forEach((name, reached) -> milestones.computeIfAbsent(name, _ -> reached ? now : null));
+            return applied >= last;
+        });
         double seconds = Micros.secondsSince(start);
         run.timeline().record(cluster.status());
         starting.join();
@@ -52,6 +70,7 @@ public record Drain(long rows) implements Scenario {
         Map<String, Double> cpu = Timeline.cpuSeconds(window);
         run.result("drained_rows", Math.round(millionRows * 1e6));
         run.result("drain_seconds", seconds);
+        run.result("drain_milestone_seconds", milestones);
         run.result("drain_rows_per_second", Math.round(millionRows * 1e6 / seconds));
         // The source does nothing else meanwhile, so its whole process counts, garbage collection included.
         run.result(
@@ -61,6 +80,10 @@ public record Drain(long rows) implements Scenario {
                                 .sum()
                         / millionRows);
         run.result("drain_cpu_seconds", Maps.transformValues(cpu, Figures::rounded));
+    }
+
+    private static boolean hasStore(ClusterStatus status, Predicate<NodeStatus> test) {
+        return status.nodes().stream().anyMatch(node -> node.role() == Role.STORE && test.test(node));
     }
 
     static List<String> storeNodes(Cluster cluster) {
