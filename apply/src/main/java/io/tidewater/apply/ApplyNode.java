@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class ApplyNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(ApplyNode.class);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+    /** The request's own retries have backed off already. */
+    private static final Duration PAUSE_AFTER_OUTAGE = Duration.ofMillis(200);
 
     private final Environment environment;
     private final ApplyWorker worker;
@@ -75,6 +77,9 @@ public final class ApplyNode implements Node {
                             e instanceof StoreException || e instanceof UserError ? null : e);
                 }
                 lastFailure = e.toString();
+                if (e instanceof StoreException failure && !failure.permanent()) {
+                    pause = PAUSE_AFTER_OUTAGE;
+                }
             }
             try {
                 environment.sleep(pause);

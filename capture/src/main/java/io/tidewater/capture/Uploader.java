@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** Encodes a buffer's tables side by side, and stores all their segments as one object named with this epoch. */
 final class Uploader {
@@ -27,8 +28,14 @@ final class Uploader {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(800);
     private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
+    private static final int MOST_UPLOADS = 24;
 
-    private record InFlight(CompletableFuture<?> done, long weight) {}
+    /** Once encoded, a buffer weighs only its files and their copy in the pack, which lets more uploads overlap. */
+    private record InFlight(long bufferWeight, CompletableFuture<Long> encodedWeight, CompletableFuture<?> done) {
+        long weight() {
+            return encodedWeight.state() == Future.State.SUCCESS ? encodedWeight.resultNow() : bufferWeight;
+        }
+    }
 
     private final Environment environment;
     private final ObjectStore store;
@@ -55,13 +62,18 @@ final class Uploader {
                 }
             }
         }
+        CompletableFuture<List<List<TableRun.Encoded>>> encoded = allOf(runs);
+        CompletableFuture<Long> encodedWeight = encoded.thenApply(all -> all.stream()
+                .flatMap(List::stream)
+                .mapToLong(segment -> 2L * segment.file().bytes().length)
+                .sum());
         CompletableFuture<List<TableSteps>> stored =
-                allOf(runs).thenApplyAsync(encoded -> store(object, buffer, encoded), environment.io());
-        inFlight.add(new InFlight(stored, buffer.weight()));
+                encoded.thenApplyAsync(all -> store(object, buffer, all), environment.io());
+        inFlight.add(new InFlight(buffer.weight(), encodedWeight, stored));
         return stored;
     }
 
-    /** An upload to wait for if those under way weigh this much. Throws if one has failed. */
+    /** An upload to wait for if those under way weigh this much, are too many, or cannot get through. Throws if one has failed. */
     Optional<CompletableFuture<?>> blocker(long maxWeight) {
         for (Iterator<InFlight> uploads = inFlight.iterator(); uploads.hasNext(); ) {
             CompletableFuture<?> upload = uploads.next().done();
@@ -71,7 +83,9 @@ final class Uploader {
             }
         }
         long weight = inFlight.stream().mapToLong(InFlight::weight).sum();
-        return weight >= maxWeight ? Optional.of(inFlight.getFirst().done()) : Optional.empty();
+        return weight >= maxWeight || inFlight.size() >= (trouble.isPresent() ? 1 : MOST_UPLOADS)
+                ? Optional.of(inFlight.getFirst().done())
+                : Optional.empty();
     }
 
     /** Why an upload is waiting, if one is. */

@@ -12,16 +12,17 @@ import io.tidewater.table.state.Span;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The batches that are published and not yet compacted. It reads ahead only as far as one round can use. */
+/** The batches that are published and that no round has taken. It reads ahead only as far as one round can use. */
 final class Backlog {
     private static final int ENTRIES_AT_ONCE = 64;
     private static final int MOST_BATCHES = 4096;
     private static final int MOST_SEGMENTS = 50_000;
 
     /** A batch, and the objects of capture's that are of no use once it is compacted. */
-    record Batch(Span span, List<String> objects) {}
+    record Batch(Span span, long rows, long segments, List<String> objects) {}
 
     private final Chain metalog;
     private final Limits limits;
@@ -44,14 +45,14 @@ final class Backlog {
         return captured;
     }
 
-    /** Reads on, and says whether it stopped with a full round in hand. */
-    boolean fill() {
-        while (round().size() == servable() || servable() == 0) {
+    /** Reads on to the head, or until it {@link #isFull}. */
+    void fill(Consumer<Batch> arrivals) {
+        while (!isFull()) {
             List<Entry> entries = metalog.read(read.batch() + 1, ENTRIES_AT_ONCE);
-            entries.forEach(this::add);
+            entries.forEach(entry -> arrivals.accept(add(entry)));
             if (entries.size() < ENTRIES_AT_ONCE) {
                 captured = read;
-                return round().size() < servable();
+                return;
             }
         }
         if (headCheck.tick()) {
@@ -59,48 +60,59 @@ final class Backlog {
                     .ifPresent(head -> captured =
                             Span.of(head, MetalogEntry.decode(head.payload())).end());
         }
-        return true;
     }
 
-    /** The batches for the next round. */
-    List<Batch> round() {
-        int servable = Math.min(servable(), MOST_BATCHES);
+    /** Whether more batches are served than one round can take. */
+    boolean isFull() {
+        int round = oldest(limits.roundRows()).size();
+        return round < batches.size() && isServed(batches.get(round).span());
+    }
+
+    long rows() {
+        return batches.stream().mapToLong(Batch::rows).sum();
+    }
+
+    /** The batches for a round that takes no further one once it has this many rows. */
+    List<Batch> oldest(long mostRows) {
+        int available = Math.min(batches.size(), MOST_BATCHES);
         int count = 0;
-        for (long rows = 0, segments = 0;
-                count < servable && rows < limits.roundRows() && segments < MOST_SEGMENTS;
-                count++) {
-            rows += batches.get(count).span().rows();
-            segments += batches.get(count).span().segments().count();
+        for (long rows = 0, segments = 0; count < available && rows < mostRows && segments < MOST_SEGMENTS; count++) {
+            rows += batches.get(count).rows();
+            segments += batches.get(count).segments();
         }
         return List.copyOf(batches.subList(0, count));
     }
 
-    void drop(List<Batch> round) {
+    void take(List<Batch> round) {
         batches.subList(0, round.size()).clear();
     }
 
-    /** Query nodes need a version at or before the position that they serve, so no round goes past it. */
-    private int servable() {
-        int count = batches.size();
-        while (count > 0 && batches.get(count - 1).span().end().position() > servedPosition) {
-            count--;
-        }
-        return count;
+    /** Undoes the last {@link #take}. */
+    void putBack(List<Batch> round) {
+        batches.addAll(0, round);
     }
 
-    private void add(Entry entry) {
-        MetalogEntry batch = MetalogEntry.decode(entry.payload());
-        if (batch.after() != read.position()) {
+    /** Query nodes need a version at or before the position that they serve, so no span past it is published. */
+    boolean isServed(Span span) {
+        return span.end().position() <= servedPosition;
+    }
+
+    private Batch add(Entry entry) {
+        MetalogEntry decoded = MetalogEntry.decode(entry.payload());
+        if (decoded.after() != read.position()) {
             throw new DamagedLogException(
                     "Batch %d of the metalog starts after position %d, and the one before ends at %d."
-                            .formatted(entry.slot(), batch.after(), read.position()));
+                            .formatted(entry.slot(), decoded.after(), read.position()));
         }
-        Span span = Span.of(entry, batch);
+        Span span = Span.of(entry, decoded);
         batches.add(new Batch(
                 span,
-                Stream.concat(batch.objects().stream(), batch.voidedObjects().stream())
+                span.rows(),
+                span.segments().count(),
+                Stream.concat(decoded.objects().stream(), decoded.voidedObjects().stream())
                         .toList()));
         read = span.end();
-        servedPosition = batch.serveThrough();
+        servedPosition = decoded.serveThrough();
+        return batches.getLast();
     }
 }

@@ -1,12 +1,10 @@
 package io.tidewater.apply.changes;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.work.Limits;
-import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.Chain;
@@ -17,32 +15,51 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Turns each interval's batches into one span of large segments, which apply then adopts as target files. It goes on
- * while apply is paused, and then also merges the spans that pile up.
+ * Turns each round's batches into one span of large segments, which apply then adopts as target files. Rounds merge side
+ * by side, as many as memory allows, and are published in order. It goes on while apply is paused, and then also merges
+ * the spans that pile up.
  */
 public final class ChangeCompactor {
-    private static final Duration POLL = Duration.ofSeconds(1);
+    private static final Duration BUSY_POLL = Duration.ofMillis(50);
     private static final long SMALLEST_SPAN_ROWS = 1000;
 
+    /** A round that has started and is not published. Its weight is the heap that it may take. */
+    private record Round(List<Backlog.Batch> batches, long weight, Draft draft, CompletableFuture<Span> merged) {
+        Stream<Change> changes() {
+            return Stream.of(
+                    new Change.Compacted(merged.resultNow()),
+                    new Change.Condemn(batches.stream()
+                            .flatMap(batch -> batch.objects().stream())
+                            .toList()));
+        }
+    }
+
+    private final Workbench bench;
     private final Limits limits;
     private final Committer committer;
     private final SegmentMerger merger;
     private final Backlog backlog;
-    private final Pace rounds;
+    private final RoundSchedule schedule;
+    private final List<Round> rounds = new ArrayList<>();
 
     public ChangeCompactor(
             Workbench bench, Committer committer, SegmentMerger merger, Chain metalog, Duration interval) {
+        this.bench = bench;
         this.limits = bench.limits();
         this.committer = committer;
         this.merger = merger;
         backlog = new Backlog(bench, metalog, committer.state().compacted());
-        rounds = new Pace(bench.environment(), interval);
+        schedule = new RoundSchedule(bench, backlog, interval);
     }
 
     /** The newest batch known to be in the metalog. */
@@ -50,37 +67,92 @@ public final class ChangeCompactor {
         return backlog.captured();
     }
 
-    /** Does at most one round, and returns how long to wait before the next step. */
+    /** Starts the rounds that are due, publishes those that are ready, and returns how long to wait before the next step. */
     public Duration step() {
-        boolean behind = backlog.fill();
-        List<Backlog.Batch> round = backlog.round();
-        if (round.isEmpty()) {
-            return POLL.dividedBy(5);
+        schedule.poll();
+        while (start(schedule.due())) {
+            // A backlog makes several rounds due at once.
         }
-        if (!behind && !rounds.isDue()) {
-            return Comparators.min(POLL, rounds.remaining());
+        if (publish()) {
+            if (committer.state().paused()) {
+                mergePending();
+            }
+            return Duration.ZERO;
         }
-        if (!behind) {
-            rounds.restart();
+        if (rounds.isEmpty()) {
+            return schedule.pause();
         }
-        compact(round);
-        if (committer.state().paused()) {
-            mergePending();
+        CompletableFuture<Span> oldest = rounds.getFirst().merged();
+        if (oldest.isDone()) {
+            return BUSY_POLL;
         }
+        bench.environment().await(oldest, schedule.pause());
         return Duration.ZERO;
     }
 
-    private void compact(List<Backlog.Batch> round) {
-        try (Draft draft = committer.draft()) {
-            Span span = join(
-                    Lists.transform(round, Backlog.Batch::span),
-                    committer.state(),
-                    stretches -> merger.rewriteAll(stretches, draft));
-            List<String> consumed =
-                    round.stream().flatMap(batch -> batch.objects().stream()).toList();
-            committer.commit(_ -> List.of(new Change.Compacted(span), new Change.Condemn(consumed)));
-            backlog.drop(round);
+    private boolean start(List<Backlog.Batch> batches) {
+        List<Span> spans = Lists.transform(batches, Backlog.Batch::span);
+        long weight = spans.stream()
+                .flatMap(Span::segments)
+                .mapToLong(SegmentMerger::weightWithOutput)
+                .sum();
+        if (batches.isEmpty() || !hasRoomFor(weight)) {
+            return false;
         }
+        MirrorState state = committer.state();
+        Iterable<Span> unpublished = Iterables.concat(
+                Lists.transform(rounds, round -> Lists.transform(round.batches(), Backlog.Batch::span)));
+        Schemas schemas = Schemas.after(state, Iterables.concat(state.pending().values(), unpublished, spans));
+        Draft draft = committer.draft();
+        schedule.started(batches);
+        rounds.add(new Round(
+                batches,
+                weight,
+                draft,
+                CompletableFuture.supplyAsync(
+                        () -> join(spans, schemas, stretches -> merger.rewriteAll(stretches, draft)),
+                        bench.environment().cpu())));
+        return true;
+    }
+
+    /** A round that is too heavy to have company keeps within the limits by itself. */
+    private boolean hasRoomFor(long weight) {
+        long merging = rounds.stream()
+                .filter(round -> !round.merged().isDone())
+                .mapToLong(Round::weight)
+                .sum();
+        return rounds.isEmpty()
+                || (rounds.size() < 2 * limits.parallelism() - 1 && merging + weight <= limits.mergeBytes());
+    }
+
+    private boolean publish() {
+        if (!rounds.isEmpty() && rounds.getFirst().merged().isCompletedExceptionally()) {
+            abandon();
+        }
+        List<Round> ready = rounds.stream()
+                .takeWhile(round -> round.merged().state() == Future.State.SUCCESS
+                        && backlog.isServed(round.merged().resultNow()))
+                .toList();
+        if (ready.isEmpty()) {
+            return false;
+        }
+        committer.commit(_ -> ready.stream().flatMap(Round::changes).toList());
+        ready.forEach(round -> round.draft().close());
+        rounds.subList(0, ready.size()).clear();
+        return true;
+    }
+
+    /** Gives all batches back to be merged again, and throws the oldest round's failure. */
+    private void abandon() {
+        CompletableFuture<Span> failed = rounds.getFirst().merged();
+        while (!rounds.isEmpty()) {
+            bench.join(rounds.getLast().merged().handle((_, _) -> ""));
+            Round round = rounds.removeLast();
+            round.draft().close();
+            backlog.putBack(round.batches());
+        }
+        schedule.hurry();
+        bench.join(failed);
     }
 
     private void mergePending() {
@@ -94,7 +166,12 @@ public final class ChangeCompactor {
                         .getFirst());
         chosen.ifPresent(spans -> {
             try (Draft draft = committer.draft()) {
-                Span merged = join(spans, state, stretches -> merger.rewriteSmall(stretches, draft));
+                Schemas schemas = Schemas.after(
+                        state,
+                        state.pending()
+                                .headMap(spans.getLast().end().batch(), true)
+                                .values());
+                Span merged = join(spans, schemas, stretches -> merger.rewriteSmall(stretches, draft));
                 committer.commit(
                         now -> now.pending().containsKey(spans.getFirst().end().batch())
                                 ? List.of(new Change.Recompacted(merged))
@@ -105,15 +182,11 @@ public final class ChangeCompactor {
 
     /** One span for several that follow one another. The steps of tables that it drops are left out. */
     private static Span join(
-            List<Span> spans, MirrorState state, Function<List<SegmentMerger.Stretch>, List<List<Step>>> merge) {
-        long firstBatch = spans.getFirst().firstBatch();
-        Schemas schemas = Schemas.after(
-                state,
-                Iterables.concat(state.pending().headMap(firstBatch, false).values(), spans));
+            List<Span> spans, Schemas schemas, Function<List<SegmentMerger.Stretch>, List<List<Step>>> merge) {
         List<SegmentMerger.Stretch> stretches = schemas.stretches(spans);
         Iterator<List<Step>> merged = merge.apply(stretches).iterator();
         return new Span(
-                firstBatch,
+                spans.getFirst().firstBatch(),
                 spans.getLast().end(),
                 spans.stream().flatMap(span -> span.schemaChanges().stream()).toList(),
                 stretches.stream()

@@ -77,7 +77,12 @@ public final class SegmentMerger {
         return merge(stretches, draft, false);
     }
 
-    static long weight(Segment segment) {
+    /** A file that is being written takes up to three times its size. */
+    static long weightWithOutput(Segment segment) {
+        return weight(segment) + 3L * segment.file().length();
+    }
+
+    private static long weight(Segment segment) {
         return Inputs.fetchedBytes(segment.file()) + Inputs.openBytes(segment.file());
     }
 

@@ -33,6 +33,16 @@ public record Limits(
         return new Limits(parallelism, taskBytes, 24_000_000, fileBytes, MB, 8, heapBytes / 4, 2048, 64);
     }
 
+    /** The heap that all merges of changes may take together. */
+    public long mergeBytes() {
+        return parallelism * (taskBytes + 3L * fileBytes);
+    }
+
+    /** The rows of a round while the mirror catches up: about a second's work for one core. */
+    public long sliceRows() {
+        return Math.ceilDiv(roundRows, 24);
+    }
+
     /** Runs of files larger than this are not merged again. Key runs stand in for that. */
     public long largestRunBytes() {
         return (long) fileBytes * fanIn;
