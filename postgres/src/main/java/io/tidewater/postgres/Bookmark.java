@@ -2,8 +2,13 @@ package io.tidewater.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.copy.CopyProgress;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.SourceCursor;
 import java.util.Optional;
 
@@ -30,6 +35,13 @@ record Bookmark(
         boolean complete) {
     static Bookmark of(SourceCursor cursor) {
         return Json.parse(cursor.resumeToken().getBytes(UTF_8), Bookmark.class);
+    }
+
+    /** The cursor at the head of the metalog. */
+    static Optional<SourceCursor> newestCursor(ClusterConfig config, ObjectStore store) {
+        return Metalog.chain(store, Environment.SYSTEM, config.id())
+                .head()
+                .flatMap(entry -> MetalogEntry.decode(entry.payload()).cursor());
     }
 
     SourceCursor toCursor(String identity) {

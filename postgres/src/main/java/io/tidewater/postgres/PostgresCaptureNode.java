@@ -1,7 +1,6 @@
 package io.tidewater.postgres;
 
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
@@ -11,8 +10,6 @@ import io.tidewater.base.UserError;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.database.Installation;
-import io.tidewater.table.metalog.Metalog;
-import io.tidewater.table.metalog.MetalogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -48,9 +45,7 @@ public final class PostgresCaptureNode implements Node {
     /** The mirror's position for a place in PostgreSQL's log. The two are equal unless the log has ever gone back. */
     public static long positionOf(long placeInLog, ClusterConfig config, ObjectStore store) {
         return placeInLog
-                + Metalog.chain(store, Environment.SYSTEM, config.id())
-                        .head()
-                        .flatMap(entry -> MetalogEntry.decode(entry.payload()).cursor())
+                + Bookmark.newestCursor(config, store)
                         .map(cursor -> Bookmark.of(cursor).positionShift())
                         .orElse(0L);
     }

@@ -7,11 +7,13 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
+import io.tidewater.capture.ResumeRequest;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.Outlet;
@@ -37,6 +39,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final Database database;
     private final CatalogStore catalogs;
     private final Lessons lessons = new Lessons();
+    private @Nullable SlotLease lease;
     private @Nullable Resumed resumed;
     private volatile @Nullable Follower follower;
     private volatile @Nullable Link creatingSlot;
@@ -56,53 +59,50 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     public void resume(Optional<SourceCursor> published) {
         close();
         var index = new RowIndex(context.self().dataDir().resolve("row-index"), lessons.indexedTables);
-        Start start = plan(published);
+        lease = SlotLease.take(database);
+        Start start = plan(lease.link(), published);
         resumed = new Resumed(start, index);
         start.continued().ifPresent(bookmark -> load(index, start.catalog(), bookmark));
     }
 
-    private Start plan(Optional<SourceCursor> cursor) {
+    private Start plan(Link link, Optional<SourceCursor> cursor) {
         Optional<Bookmark> published = cursor.map(Bookmark::of);
         Catalog.Stored catalog =
                 published.map(it -> catalogs.load(it.catalog())).orElse(Catalog.Stored.EMPTY);
-        try (Link link = database.connect()) {
-            if (link.test("SELECT pg_is_in_recovery()")) {
-                throw new UserError(
-                        "%s is a standby. Capture goes on once its address leads to the primary.".formatted(database));
-            }
-            if (!Installation.exists(link)) {
-                throw new UserError(
-                        "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
-                                .formatted(database));
-            }
-            Installation.configure(link, context.config());
-            String identity = link.one(
-                    "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
-                    row -> row.getString(1));
-            Optional<String> recovery = cursor.flatMap(it -> whyLost(link, identity, it));
-            if (published.isPresent() && recovery.isEmpty()) {
-                Bookmark last = published.get();
-                return new Start(
-                        identity,
-                        last.history(),
-                        last.positionShift(),
-                        last.restartPoint(),
-                        catalog,
-                        published,
-                        recovery);
-            }
-            recovery.ifPresent(reason -> LOG.warn("Copying every table again: {}", reason));
-            long from = createSlot(link);
-            long shift = Math.max(0, cursor.map(SourceCursor::position).orElse(0L) - from);
-            return new Start(
-                    identity,
-                    context.environment().newId().getLeastSignificantBits(),
-                    shift,
-                    from,
-                    catalog,
-                    published,
-                    recovery);
+        if (link.test("SELECT pg_is_in_recovery()")) {
+            throw new UserError(
+                    "%s is a standby. Capture goes on once its address leads to the primary.".formatted(database));
         }
+        if (!Installation.exists(link)) {
+            throw new UserError(
+                    "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
+                            .formatted(database));
+        }
+        Installation.configure(link, context.config());
+        String identity = link.one(
+                "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
+                row -> row.getString(1));
+        Optional<String> recovery = cursor.flatMap(it -> whyLost(link, identity, it));
+        if (published.isPresent() && recovery.isEmpty()) {
+            Bookmark last = published.get();
+            return new Start(
+                    identity, last.history(), last.positionShift(), last.restartPoint(), catalog, published, recovery);
+        }
+        // The slot never passes the metalog, so it only seems to have moved if the cursor is not the newest.
+        if (!Bookmark.newestCursor(context.config(), store).equals(cursor)) {
+            throw new ResumeRequest("another capture node has published since this one looked");
+        }
+        recovery.ifPresent(reason -> LOG.warn("Copying every table again: {}", reason));
+        long from = createSlot(link);
+        long shift = Math.max(0, cursor.map(SourceCursor::position).orElse(0L) - from);
+        return new Start(
+                identity,
+                context.environment().newId().getLeastSignificantBits(),
+                shift,
+                from,
+                catalog,
+                published,
+                recovery);
     }
 
     private Optional<String> whyLost(Link link, String identity, SourceCursor cursor) {
@@ -161,7 +161,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         return false;
     }
 
-    /** PostgreSQL lets one process at a time read the slot, and the metalog fences any other. */
+    /** One node at a time holds the {@link SlotLease}, and the metalog fences any other. */
     @Override
     public boolean stillLeads() {
         return true;
@@ -212,10 +212,12 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     @Override
     public void close() {
-        try (var _ = follower;
+        try (var _ = lease;
+                var _ = follower;
                 var _ = resumed == null ? null : resumed.index()) {
             follower = null;
             resumed = null;
+            lease = null;
         }
     }
 }
