@@ -1,16 +1,15 @@
 package io.tidewater.consensus;
 
+import static io.tidewater.consensus.PeerChannels.await;
+
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -97,10 +96,7 @@ final class Admission {
     }
 
     private Map<NodeSpec, PeerStatus> poll() {
-        Map<NodeSpec, CompletableFuture<PeerStatus>> asked = new HashMap<>();
-        config.others().forEach(peer -> asked.put(peer, peers.status(peer)));
-        Map<NodeSpec, PeerStatus> answers = new HashMap<>();
-        asked.forEach((peer, reply) -> await(reply).ifPresent(status -> answers.put(peer, status)));
+        Map<NodeSpec, PeerStatus> answers = PeerChannels.answers(config.others(), peers::status);
         silent = config.others().stream()
                 .filter(peer -> !answers.containsKey(peer))
                 .map(NodeSpec::name)
@@ -110,7 +106,7 @@ final class Admission {
     }
 
     private Optional<Floor> vouchedByLeader(Map<NodeSpec, PeerStatus> answers) throws SupersededException {
-        if (answers.values().stream().filter(status -> status.floor() != null).count() < config.majority()) {
+        if (!isMajorityAdmitted(answers)) {
             return Optional.empty();
         }
         Optional<Floor> vouched = answers.entrySet().stream()
@@ -132,7 +128,10 @@ final class Admission {
                 .orElseThrow();
         if (answers.size() == config.members().size()) {
             requireSameHistory(log.term());
-            return Optional.of(new Floor(term, log));
+            // A majority has restarted, so a member that still leads may have had a successor that they forgot.
+            boolean deposes =
+                    !isMajorityAdmitted(answers) && answers.values().stream().anyMatch(PeerStatus::leading);
+            return Optional.of(new Floor(deposes ? term + 1 : term, log));
         }
         if (answers.size() >= config.majority() && answers.values().stream().anyMatch(PeerStatus::acceptsLoss)) {
             var highest = new Floor(Math.max(term, (log.term() / ERA + 1) * ERA), log);
@@ -141,6 +140,13 @@ final class Admission {
             return Optional.of(highest);
         }
         return Optional.empty();
+    }
+
+    private boolean isMajorityAdmitted(Map<NodeSpec, PeerStatus> answers) {
+        return answers.values().stream()
+                        .filter(status -> status.floor() != null)
+                        .count()
+                >= config.majority();
     }
 
     private void requireSameHistory(long leaderTerm) throws SupersededException {
@@ -178,13 +184,5 @@ final class Admission {
     private static boolean allows(@Nullable Floor floor, RequestVoteRequestProto vote) {
         LogPosition log = LogPosition.of(TermIndex.valueOf(vote.getCandidateLastEntry()));
         return floor != null && floor.allowsVote(vote.getPreVote(), vote.getCandidateTerm(), log);
-    }
-
-    private static <T> Optional<T> await(CompletableFuture<T> reply) {
-        try {
-            return Optional.of(reply.join());
-        } catch (CompletionException _) {
-            return Optional.empty();
-        }
     }
 }

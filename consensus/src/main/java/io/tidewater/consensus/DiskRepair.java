@@ -45,11 +45,13 @@ final class DiskRepair {
     /** The sound start of a segment, and where the record after it claims to end, which may be past the file. */
     private record Scan(int records, int soundBytes, int badRecordEnd) {}
 
+    private final GroupConfig config;
     private final Path storage;
     private final Path aside;
     private final boolean mayLoseEntries;
 
     DiskRepair(GroupConfig config, boolean acceptsLoss) {
+        this.config = config;
         this.storage = RatisSettings.storage(config);
         this.aside = config.directory().resolveSibling("consensus.discarded");
         this.mayLoseEntries = acceptsLoss || config.members().size() > 1;
@@ -71,6 +73,9 @@ final class DiskRepair {
             return true;
         }
         List<Segment> segments = segments();
+        if (dropDamageThatTheSnapshotCovers(segments)) {
+            return true;
+        }
         for (int i = 0; i < segments.size(); i++) {
             Segment segment = segments.get(i);
             if (i > 0 && segment.firstIndex() != segments.get(i - 1).lastIndex() + 1) {
@@ -83,6 +88,31 @@ final class DiskRepair {
             }
         }
         return replaceEmptiedMetadata(segments);
+    }
+
+    /** Such log is kept only for laggards, so it is purged early, and the entries after it stay. */
+    private boolean dropDamageThatTheSnapshotCovers(List<Segment> segments) throws IOException {
+        long covered = Snapshots.labelledIndex(config);
+        for (int i = segments.size() - 2; i >= 0; i--) {
+            Segment segment = segments.get(i);
+            long next = segments.get(i + 1).firstIndex();
+            if (next - 1 <= covered
+                    && (next != segment.lastIndex() + 1 || !isSound(segment, Files.readAllBytes(segment.file())))) {
+                LOG.warn("The log is damaged before record {}, where the snapshot replaces it", next);
+                for (Segment unneeded : segments.subList(0, i + 1)) {
+                    Files.delete(unneeded.file());
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Drops what is left of a log that ends before its snapshot's state does. */
+    void goOnFromSnapshot() throws IOException {
+        LOG.warn("This member's log has lost entries, so it goes on from its snapshot (--accept-data-loss)");
+        delete(segments());
+        Snapshots.labelWithReach(config);
     }
 
     /**
@@ -130,11 +160,10 @@ final class DiskRepair {
 
     private boolean cutIfDamaged(Segment segment, List<Segment> later) throws IOException {
         byte[] bytes = Files.readAllBytes(segment.file());
-        Scan scan = scan(bytes);
-        boolean complete = segment.isOpen() || scan.records() == segment.lastIndex() - segment.firstIndex() + 1;
-        if (complete && isZero(bytes, scan.soundBytes(), bytes.length)) {
+        if (isSound(segment, bytes)) {
             return false;
         }
+        Scan scan = scan(bytes);
         if (!segment.isOpen() || !looksTorn(bytes, scan)) {
             requireConsent("log record %d in %s".formatted(segment.firstIndex() + scan.records(), segment.file()));
         }
@@ -149,6 +178,12 @@ final class DiskRepair {
         }
         Files.move(segment.file(), segment.file().resolveSibling("log_inprogress_" + segment.firstIndex()));
         return true;
+    }
+
+    private static boolean isSound(Segment segment, byte[] bytes) throws IOException {
+        Scan scan = scan(bytes);
+        boolean complete = segment.isOpen() || scan.records() == segment.lastIndex() - segment.firstIndex() + 1;
+        return complete && isZero(bytes, scan.soundBytes(), bytes.length);
     }
 
     private static Scan scan(byte[] bytes) throws IOException {

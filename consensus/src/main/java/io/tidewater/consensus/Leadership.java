@@ -32,6 +32,12 @@ public interface Leadership {
      */
     CompletableFuture<Void> confirm();
 
+    /**
+     * Whether followers enough to make a majority with this member are {@linkplain StateMachine#isWitness witnesses}.
+     * If this member is one too, every entry ever committed was held by one of them, so no old disk can have lost it.
+     */
+    CompletableFuture<Boolean> hasWitnesses();
+
     /** Ends the leadership, so that the group elects a leader for a new term. */
     void resign();
 }

@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
@@ -9,14 +10,19 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
+import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
@@ -77,6 +83,32 @@ final class PeerChannels implements AutoCloseable {
     CompletableFuture<PeerStatus> status(NodeSpec member) {
         return call(member, PeerRpc.STATUS, new byte[0], STATUS_TIMEOUT)
                 .thenApply(reply -> Json.parse(reply, PeerStatus.class));
+    }
+
+    CompletableFuture<Standing> standing(NodeSpec member) {
+        return call(member, PeerRpc.STANDING, new byte[0], STATUS_TIMEOUT)
+                .thenApply(reply -> Json.parse(reply, Standing.class));
+    }
+
+    /** Asks them all at once, and waits for those that answer. */
+    static <T> Map<NodeSpec, T> answers(List<NodeSpec> members, Function<NodeSpec, CompletableFuture<T>> question) {
+        Map<NodeSpec, T> answers = new HashMap<>();
+        Maps.toMap(members, question::apply)
+                .forEach((member, reply) -> await(reply).ifPresent(answer -> answers.put(member, answer)));
+        return answers;
+    }
+
+    static <T> Optional<T> await(CompletableFuture<T> reply) {
+        try {
+            return Optional.of(reply.join());
+        } catch (CompletionException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Whether the last attempt to connect failed. A member that is only slow keeps its connection. Sends no call. */
+    boolean cannotConnect(NodeSpec member) {
+        return Objects.requireNonNull(links.get(member)).channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE;
     }
 
     CompletableFuture<byte[]> call(NodeSpec member, PeerRpc rpc, byte[] request, Duration timeout) {

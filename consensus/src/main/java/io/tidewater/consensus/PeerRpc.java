@@ -13,6 +13,8 @@ enum PeerRpc {
     STATUS,
     /** Has the leader commit a fresh entry, and returns it as a {@link Floor}. */
     VOUCH,
+    /** Returns the member's {@link Standing}. */
+    STANDING,
     COMMAND,
     QUERY;
 

@@ -18,8 +18,11 @@ final class PeerService {
     private final StateMachine machine;
     private final MachineAdapter adapter;
     private final Supplier<PeerStatus> status;
+    private final Supplier<Standing> standing;
 
-    PeerService(StateMachine machine, MachineAdapter adapter, Supplier<PeerStatus> status) {
+    PeerService(
+            StateMachine machine, MachineAdapter adapter, Supplier<PeerStatus> status, Supplier<Standing> standing) {
+        this.standing = standing;
         this.machine = machine;
         this.adapter = adapter;
         this.status = status;
@@ -55,6 +58,7 @@ final class PeerService {
     private CompletableFuture<byte[]> answer(PeerRpc rpc, byte[] request) throws NotLeaderException {
         return switch (rpc) {
             case STATUS -> CompletableFuture.completedFuture(Json.bytes(status.get()));
+            case STANDING -> CompletableFuture.completedFuture(Json.bytes(standing.get()));
             case VOUCH -> leadership().vouch().thenApply(Json::bytes);
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
             case QUERY -> query(leadership(), request);

@@ -3,6 +3,8 @@ package io.tidewater.consensus;
 import io.tidewater.base.NodeSpec;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,20 +47,44 @@ final class QuorumCheck {
 
     private void run(CompletableFuture<Void> round) {
         var _ = round.whenComplete((_, _) -> runNext());
+        // A member that is not admitted may have forgotten a later term.
+        var _ = majority(peers::status, status -> status.floor() != null && status.term() <= term)
+                .thenAccept(confirmed -> {
+                    if (confirmed) {
+                        round.complete(null);
+                    } else {
+                        round.completeExceptionally(new NotLeaderException("No majority confirms term " + term, false));
+                    }
+                });
+    }
+
+    /** A peer counts once it has an entry of this term: one that an accepted loss left out restarts before that. */
+    CompletableFuture<Boolean> witnesses() {
+        return majority(
+                peers::standing, peer -> peer.witness() && peer.status().log().term() == term);
+    }
+
+    /** Whether enough peers give the wanted answer to make a majority with this member. It waits for no others. */
+    private <T> CompletableFuture<Boolean> majority(
+            Function<NodeSpec, CompletableFuture<T>> question, Predicate<T> wanted) {
+        if (config.majority() == 1) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var outcome = new CompletableFuture<Boolean>();
         var missing = new AtomicInteger(config.majority() - 1);
         var spare = new AtomicInteger(config.members().size() - config.majority());
         for (NodeSpec peer : config.others()) {
-            var _ = peers.status(peer).whenComplete((status, failure) -> {
-                // A member that is not admitted may have forgotten a later term.
-                if (failure == null && status.floor() != null && status.term() <= term) {
+            var _ = question.apply(peer).whenComplete((answer, failure) -> {
+                if (failure == null && wanted.test(answer)) {
                     if (missing.decrementAndGet() == 0) {
-                        round.complete(null);
+                        outcome.complete(true);
                     }
                 } else if (spare.decrementAndGet() < 0) {
-                    round.completeExceptionally(new NotLeaderException("No majority confirms term " + term, false));
+                    outcome.complete(false);
                 }
             });
         }
+        return outcome;
     }
 
     private void runNext() {

@@ -5,6 +5,7 @@ import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,9 +33,13 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a member's Ratis server, from its start, unadmitted, until it is closed or fails. */
 final class RatisRun implements Admission.Local, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisRun.class);
+
     /** A follower that has been silent this long no longer holds back snapshots and purging. */
     private static final Duration FOLLOWER_PATIENCE = Duration.ofSeconds(10);
 
@@ -43,6 +48,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private static final int PURGE_STEPS = 24;
 
     private final GroupConfig config;
+    private final StateMachine machine;
+    private final PeerChannels peers;
     private final BooleanSupplier acceptsLoss;
     private final RaftGroupId group;
     private final Snapshots snapshots;
@@ -52,6 +59,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile RaftServer.@Nullable Division division;
+    private volatile @Nullable Succession succession;
     private long ledAt = System.nanoTime();
     private long latestLabel = -1;
     private long previousLabel = -1;
@@ -60,6 +68,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     RatisRun(GroupConfig config, StateMachine machine, ClusterTls tls, PeerChannels peers, BooleanSupplier acceptsLoss)
             throws IOException {
         this.config = config;
+        this.machine = machine;
+        this.peers = peers;
         this.acceptsLoss = acceptsLoss;
         this.group = RatisSettings.groupId(config.name());
         this.snapshots = new Snapshots(config, machine);
@@ -67,7 +77,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.admission = new Admission(config, peers, this);
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
-        var service = new PeerService(machine, adapter, this::status).definition(config.group());
+        var service = new PeerService(machine, adapter, this::status, this::standing).definition(config.group());
         var gate = new AdmissionGate(PeerRpc.service(config.group()), admission);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
@@ -92,6 +102,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         server.start();
         RaftServer.Division started = server.getDivision(group);
         requireNoHole(started.getRaftLog());
+        succession = new Succession(config, peers, started, machine::hasRoom, this::followersIndex);
         division = started;
         adapter.attach(started);
     }
@@ -109,6 +120,10 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         return Objects.requireNonNull(division, "The member is still starting");
     }
 
+    Succession succession() {
+        return Objects.requireNonNull(succession, "The member is still starting");
+    }
+
     @Override
     public void fail(Throwable cause) {
         failure.compareAndSet(null, cause);
@@ -123,7 +138,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         if (!division().getInfo().isAlive()) {
             throw new IOException("Ratis has stopped");
         }
-        if (adapter.reconcileLeadership()) {
+        if (adapter.reconcileLeadership() && !succession().isHandingOver()) {
             server.transferLeadership(
                     new TransferLeadershipRequest(ClientId.randomId(), server.getId(), group, 0, null, 1000));
         }
@@ -183,6 +198,28 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         Floor floor = admission.floor();
         long term = Math.max(local.getInfo().getCurrentTerm(), log.term());
         return new PeerStatus(term, log, floor, adapter.leadership().isPresent(), acceptsLoss.getAsBoolean());
+    }
+
+    private Standing standing() {
+        return new Standing(
+                status(), machine.isWitness(), machine.hasRoom(), succession().isOrphaned());
+    }
+
+    void seekSuccessor() {
+        try {
+            succession().step(this::standing);
+        } catch (IOException e) {
+            LOG.warn("The lead could not be passed on", e);
+        }
+    }
+
+    private long followersIndex() {
+        return followers.values().stream()
+                .map(FollowerInfo::getMatchIndex)
+                .sorted(Comparator.reverseOrder())
+                .skip(config.majority() - 1)
+                .findFirst()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
     }
 
     /** Ratis has no setter, but adopts the term of any candidate, here a made-up one whose log is empty. */

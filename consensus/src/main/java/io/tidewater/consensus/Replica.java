@@ -50,7 +50,7 @@ public final class Replica implements AutoCloseable {
         this.tls = ClusterTls.forHost(config.group().cluster(), config.self().host());
         this.peers = new PeerChannels(config.group(), tls);
         this.chores = Executors.newScheduledThreadPool(
-                3, Thread.ofPlatform().daemon().name("replica-", 0).factory());
+                4, Thread.ofPlatform().daemon().name("replica-", 0).factory());
     }
 
     /** Restores the state machine and starts to listen. It does not wait for peers or for a leader. */
@@ -66,6 +66,9 @@ public final class Replica implements AutoCloseable {
         replica.every(Duration.ofMillis(20), replica::supervise);
         replica.every(Duration.ofMillis(50), () -> replica.current().ifPresent(RatisRun::seekAdmission));
         replica.every(Duration.ofMillis(40), replica::compactLog);
+        if (!config.others().isEmpty()) {
+            replica.every(Succession.STEP, () -> replica.current().ifPresent(RatisRun::seekSuccessor));
+        }
         var watch =
                 new PeerWatch(config, replica.peers, peer -> replica.current().ifPresent(run -> run.reconnect(peer)));
         replica.every(Duration.ofSeconds(1), watch::poll);
@@ -102,6 +105,11 @@ public final class Replica implements AutoCloseable {
     @VisibleForTesting
     PeerChannels peers() {
         return peers;
+    }
+
+    @VisibleForTesting
+    boolean hasStoodEarly() {
+        return current().orElseThrow().succession().hasStoodEarly();
     }
 
     private Optional<RatisRun> current() {
@@ -174,6 +182,11 @@ public final class Replica implements AutoCloseable {
             }
             if (cause instanceof Admission.SupersededException) {
                 new DiskRepair(config, true).setStateAside();
+            } else if (cause instanceof LostLogException
+                    && acceptsLoss
+                    && config.others().isEmpty()
+                    && machine.survivesLossOfLog()) {
+                new DiskRepair(config, true).goOnFromSnapshot();
             }
         } catch (IOException e) {
             LOG.warn("The replica did not stop cleanly", e);

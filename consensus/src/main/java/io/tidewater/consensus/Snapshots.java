@@ -39,6 +39,7 @@ final class Snapshots implements StateMachineStorage {
     private record Mark(LogPosition position, long bytes) {}
 
     private final StateMachine machine;
+    private final String advice;
     private final long everyBytes;
     private final Path directory;
     private final Path staging;
@@ -53,18 +54,54 @@ final class Snapshots implements StateMachineStorage {
 
     Snapshots(GroupConfig config, StateMachine machine) {
         this.machine = machine;
+        this.advice = adviceOnLostLog(config, machine);
         this.everyBytes = config.snapshotEveryBytes();
-        this.directory = RatisSettings.storage(config).resolve("sm");
+        this.directory = directory(config);
         this.staging = RatisSettings.storage(config).resolve("tmp");
+    }
+
+    private static String adviceOnLostLog(GroupConfig config, StateMachine machine) {
+        if (!config.others().isEmpty()) {
+            return "Restore its disk, or if another member serves, start it on an empty folder.";
+        }
+        return machine.survivesLossOfLog()
+                ? "Restore its disk, or start it with --accept-data-loss to go on from the snapshot."
+                : "Restore its disk: without them the snapshot may hold part of a transaction.";
+    }
+
+    private static Path directory(GroupConfig config) {
+        return RatisSettings.storage(config).resolve("sm");
+    }
+
+    private static Optional<Path> newest(Path directory) throws IOException {
+        return !Files.isDirectory(directory)
+                ? Optional.empty()
+                : children(directory).stream()
+                        .filter(child -> child.getFileName().toString().matches("[\\d_-]+"))
+                        .max(Comparator.comparing(Snapshots::label));
+    }
+
+    /** The last entry that a member that is not running needs no log for. */
+    static long labelledIndex(GroupConfig config) throws IOException {
+        return newest(directory(config))
+                .map(Snapshots::label)
+                .orElse(LogPosition.EMPTY)
+                .index();
+    }
+
+    /** Lets the snapshot of a member that is not running stand for all the entries that it may hold. */
+    static void labelWithReach(GroupConfig config) throws IOException {
+        Path snapshot = newest(directory(config)).orElseThrow();
+        String reach = name(positions(snapshot).getFirst());
+        Files.move(snapshot, snapshot.resolveSibling(reach + "-" + reach));
+        DurableFiles.sync(directory(config));
     }
 
     /** Loads the newest snapshot into the state machine, and returns the index that its state has reached. */
     long restore() throws IOException {
         synchronized (writing) {
             Files.createDirectories(directory);
-            Optional<Path> newest = children(directory).stream()
-                    .filter(child -> child.getFileName().toString().matches("[\\d_-]+"))
-                    .max(Comparator.comparing(Snapshots::label));
+            Optional<Path> newest = newest(directory);
             if (newest.isPresent()) {
                 for (Path file : files(newest.get())) {
                     if (file.toString().endsWith(".md5")) { // Ratis leaves one beside each file that it received.
@@ -100,9 +137,7 @@ final class Snapshots implements StateMachineStorage {
         if (entry.index() > reach.index()) {
             reach = entry;
         } else if (entry.term() > reach.term()) {
-            throw new IOException(("Its snapshot holds entries up to %d that the log has lost. Restore its disk, or if"
-                            + " another member serves, start it on an empty folder.")
-                    .formatted(reach.index()));
+            throw new LostLogException(reach.index(), advice);
         }
     }
 

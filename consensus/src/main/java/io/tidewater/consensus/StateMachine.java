@@ -39,6 +39,21 @@ public interface StateMachine {
         return Long.MAX_VALUE;
     }
 
+    /** Whether this member has at some time since {@link #restore} known its log to be whole. Called from any thread. */
+    default boolean isWitness() {
+        return false;
+    }
+
+    /** A leader without room for more hands over to members that have some. Called from any thread. */
+    default boolean hasRoom() {
+        return true;
+    }
+
+    /** Whether a snapshot is a whole state even if the entries after {@link #oldestNeededIndex} are lost. */
+    default boolean survivesLossOfLog() {
+        return true;
+    }
+
     /** Answers {@link GroupClient#query} on the leader, from any thread, once the state is known to be current. */
     default byte[] query(byte[] request) {
         throw new UnsupportedOperationException("This group answers no queries");

@@ -162,6 +162,11 @@ final class TermLeadership implements Leadership {
         return quorum.request().thenCombine(applied, (_, _) -> null).thenAccept(_ -> requireActive());
     }
 
+    @Override
+    public CompletableFuture<Boolean> hasWitnesses() {
+        return quorum.witnesses();
+    }
+
     void requireActive() {
         if (!active || division.getInfo().getCurrentTerm() != term) {
             throw new CompletionException(ended(false));

@@ -19,6 +19,8 @@ final class ListMachine implements StateMachine {
     volatile long hold = Long.MAX_VALUE;
     volatile boolean restoredSnapshot;
     volatile boolean failNextApply;
+    volatile boolean hasRoom = true;
+    volatile boolean survivesLossOfLog = true;
     volatile Runnable beforeApply = () -> {};
     volatile Runnable beforeQuery = () -> {};
 
@@ -79,5 +81,15 @@ final class ListMachine implements StateMachine {
     @Override
     public long oldestNeededIndex() {
         return hold;
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return hasRoom;
+    }
+
+    @Override
+    public boolean survivesLossOfLog() {
+        return survivesLossOfLog;
     }
 }

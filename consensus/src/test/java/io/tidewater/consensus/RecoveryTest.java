@@ -278,7 +278,7 @@ class RecoveryTest {
 
     /** New entries would take the indexes of lost ones, and be acknowledged without being applied. */
     @Test
-    void aMemberWhoseSnapshotHoldsEntriesThatTheLogHasLostDoesNotLead() throws IOException {
+    void aMemberWhoseSnapshotHoldsEntriesThatTheLogHasLostLeadsOnlyFromThatSnapshot() throws IOException {
         try (var group = new TestGroup(directory, 1, OFTEN)) {
             group.hold = 0;
             group.startAll();
@@ -288,14 +288,59 @@ class RecoveryTest {
             group.close();
             Path log = group.files(0, "log_inprogress").getFirst();
             TestNodes.flipBit(log, (int) Files.size(log) - 3 * TestGroup.ENTRY_BYTES);
+            group.survivesLossOfLog = false;
             group.start(0, true);
+            assertStopsForLostLog(group);
 
-            until("it has led or stopped", () -> {
-                ReplicaStatus status = group.replicas[0].status();
-                assertThat(status.leading()).isFalse();
-                return String.join(" ", status.problems()).contains("that the log has lost");
-            });
+            group.survivesLossOfLog = true;
+            group.start(0, false);
+            assertStopsForLostLog(group);
+
+            group.start(0, true);
+            group.write(5);
+            group.awaitAgreement();
+            group.close();
+            group.startAll();
         }
+    }
+
+    @Test
+    void aLoneMemberLosesNothingToDamageInLogThatItsSnapshotCovers() throws IOException {
+        try (var group = new TestGroup(directory, 1, OFTEN)) {
+            group.hold = 0;
+            group.startAll();
+            group.write(100);
+            group.machines[0].hold = 85;
+            until("there is a snapshot", () -> group.hasSnapshotAfter(0, 0));
+            group.write(5);
+            group.close();
+            TestNodes.flipBit(group.files(0, "log_").getFirst(), 5000);
+
+            group.startAll();
+        }
+    }
+
+    @Test
+    void aLeaderDoesNotKeepItsTermAmongMembersThatAllMayHaveForgottenALaterOne() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            int leader = group.leader();
+            long term = group.leadership().term();
+
+            group.stop(group.after(leader, 1), group.after(leader, 2));
+            group.start(group.after(leader, 1), group.after(leader, 2));
+
+            assertThat(group.leadership().term()).isGreaterThan(term);
+        }
+    }
+
+    private static void assertStopsForLostLog(TestGroup group) {
+        until("it has led or stopped", () -> {
+            ReplicaStatus status = group.replicas[0].status();
+            assertThat(status.leading()).isFalse();
+            return String.join(" ", status.problems()).contains("that the log has lost");
+        });
+        group.close();
     }
 
     /** Each round keeps one current disk, and leaves the others intact, old or empty. */

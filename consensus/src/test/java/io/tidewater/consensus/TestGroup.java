@@ -29,6 +29,7 @@ final class TestGroup implements AutoCloseable {
     final Replica[] replicas;
     final ListMachine[] machines;
     long hold = Long.MAX_VALUE;
+    boolean survivesLossOfLog = true;
     Runnable beforeApply = () -> {};
     private final long snapshotEveryBytes;
     private int written;
@@ -81,6 +82,7 @@ final class TestGroup implements AutoCloseable {
     void start(int member, boolean acceptDataLoss) throws IOException {
         machines[member] = new ListMachine();
         machines[member].hold = hold;
+        machines[member].survivesLossOfLog = survivesLossOfLog;
         machines[member].beforeApply = beforeApply;
         replicas[member] = Replica.start(
                 new GroupConfig(group, group.members().get(member), acceptDataLoss, 1 << 20, snapshotEveryBytes),

@@ -5,7 +5,8 @@ package io.tidewater.source;
  * only the metalog can tell, so no write is taken until capture has compared the two.
  *
  * <p>A running group need not ask again, so a failover works while the store is away. A follower takes its leader's word,
- * but only from an entry written after it joined: an old disk is full of such words.
+ * but only from an entry written after it joined: an old disk is full of such words. A new leader takes its own word only
+ * if a majority has it too: it may have been cut off while the others committed more, and then lost their disks.
  */
 final class HistoryCheck {
     private volatile boolean matched;

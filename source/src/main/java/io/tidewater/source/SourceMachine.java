@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents the {@link Replica} to consensus, which replaces it at each start and whenever the leader sends a snapshot. */
 final class SourceMachine implements StateMachine, AutoCloseable {
-    /** What the node does about changes in the machine. Neither may wait for the log. */
+    /** What the node does about changes in the machine, and knows for it. None may wait for the log. */
     interface Listener {
         void leadershipStarted(Leadership leadership, Replica replica);
 
@@ -25,6 +25,8 @@ final class SourceMachine implements StateMachine, AutoCloseable {
 
         /** The replica is about to close, which waits for everyone who reads it. */
         void evictReaders();
+
+        boolean hasRoom();
     }
 
     private static final byte[] NO_RESULT = {};
@@ -97,6 +99,22 @@ final class SourceMachine implements StateMachine, AutoCloseable {
     @Override
     public long oldestNeededIndex() {
         return replica().map(current -> current.backlog().floor().index() + 1).orElse(0L);
+    }
+
+    @Override
+    public boolean isWitness() {
+        return history.matched();
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return listener.hasRoom();
+    }
+
+    /** The rows are copied while an entry may be half applied, and only the log says whose they are. */
+    @Override
+    public boolean survivesLossOfLog() {
+        return false;
     }
 
     @Override

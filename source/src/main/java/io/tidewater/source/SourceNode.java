@@ -122,6 +122,11 @@ public final class SourceNode implements Node {
         return current == null ? Optional.empty() : current.reign();
     }
 
+    private boolean takesWrites() {
+        Term current = term;
+        return current != null && current.matchesMetalog();
+    }
+
     @Override
     public NodeReport report() {
         List<String> problems = new ArrayList<>();
@@ -139,7 +144,7 @@ public final class SourceNode implements Node {
             gauges.put("source_lock_waits_total", leader.lockWaits());
             gauges.put("source_sweeps_pending", replica.sweeper().choresLeft());
             bounds.problem(replica.backlog()).ifPresent(problems::add);
-            if (!history.matched()) {
+            if (!takesWrites()) {
                 problems.add("The source takes no writes until it has checked its history against the mirror.");
             }
             Optional.ofNullable(term).flatMap(Term::capture).map(Node::report).ifPresent(capture -> {
@@ -147,8 +152,7 @@ public final class SourceNode implements Node {
                 gauges.putAll(capture.gauges());
             });
         });
-        boolean serving =
-                status.problems().isEmpty() && (!status.leading() || (reign.isPresent() && history.matched()));
+        boolean serving = status.problems().isEmpty() && (!status.leading() || (reign.isPresent() && takesWrites()));
         return new NodeReport(serving, reign.isPresent(), problems, gauges);
     }
 
@@ -174,6 +178,11 @@ public final class SourceNode implements Node {
         @Override
         public void leadershipEnded() {
             Optional.ofNullable(term).ifPresent(Term::end);
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return !bounds.diskFull();
         }
 
         @Override

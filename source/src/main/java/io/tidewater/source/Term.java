@@ -46,6 +46,9 @@ final class Term implements CommitLog {
     private volatile @Nullable Reign reign;
     private volatile @Nullable Node capture;
 
+    /** Whether this term's log is known to hold all that was ever committed: see {@link HistoryCheck}. */
+    private volatile boolean whole;
+
     Term(Shared shared, Leadership leadership, Replica replica) {
         this.shared = shared;
         this.leadership = leadership;
@@ -97,11 +100,13 @@ final class Term implements CommitLog {
     }
 
     private void lead(Reign started) throws InterruptedException {
-        var changes = new LogChangeSource(started, shared.log(), shared.bounds(), shared.history()::compared);
+        var changes = new LogChangeSource(started, shared.log(), shared.bounds(), this::compared);
+        askWitnesses();
         boolean hasFollowers = shared.context().config().nodes(Role.SOURCE).size() > 1;
         try (Node worker = CaptureWorker.start(shared.context(), shared.store(), changes)) {
             capture = worker;
             for (long tick = 0; !started.isOver() && !ended.await(TICK.toMillis(), TimeUnit.MILLISECONDS); tick++) {
+                askWitnesses();
                 started.abortTransactionAtBound();
                 if (hasFollowers && tick % TICKS_PER_HEARTBEAT == 0) {
                     started.heartbeat();
@@ -109,6 +114,21 @@ final class Term implements CommitLog {
             }
             end();
             leadership.resign();
+        }
+    }
+
+    private void compared(boolean same) {
+        shared.history().compared(same);
+        whole = same;
+    }
+
+    private void askWitnesses() {
+        if (!whole && shared.history().matched()) {
+            var _ = leadership.hasWitnesses().thenAccept(enough -> {
+                if (enough) {
+                    whole = true;
+                }
+            });
         }
     }
 
@@ -144,6 +164,6 @@ final class Term implements CommitLog {
 
     @Override
     public boolean matchesMetalog() {
-        return shared.history().matched();
+        return whole && shared.history().matched();
     }
 }

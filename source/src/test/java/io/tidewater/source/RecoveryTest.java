@@ -282,6 +282,41 @@ class RecoveryTest {
         }
     }
 
+    /** Its own log is sound, but may be shorter than what the other two had committed, published and then lost. */
+    @Test
+    void aNodeThatStayedUpWhileTheOthersLostLogTakesNoWritesOnItsOldCheck() throws Exception {
+        try (TestSource source = new TestSource(directory, 3, Map.of())) {
+            run(source, TABLE);
+            NodeSpec survivor = source.awaitLeader();
+            List<NodeSpec> others = new ArrayList<>(source.nodes());
+            others.remove(survivor);
+            source.awaitCaptured();
+            source.setStoreReachable(false);
+            for (NodeSpec other : others) {
+                source.stop(other);
+            }
+            for (NodeSpec other : others) {
+                TestNodes.wipe(other.dataDir());
+                source.start(other);
+            }
+            Eventually.until(
+                    "the survivor leads them",
+                    () -> source.report(survivor).leader()
+                            && others.stream()
+                                    .allMatch(other -> source.report(other).serving()));
+
+            // For all that it knows, they went on without it before they were wiped.
+            try (Sql sql = source.connect()) {
+                assertThat(sql.outcome("INSERT INTO t VALUES (1, 'unchecked')")).isEqualTo("!57P03");
+            }
+
+            source.setStoreReachable(true);
+            source.awaitLeader();
+            run(source, "INSERT INTO t VALUES (2, 'checked')");
+            Captured.assertEqualsSource(source);
+        }
+    }
+
     private static void assertRefusesAfterStart(TestSource source, NodeSpec node, String cause) throws SQLException {
         source.start(node);
         Eventually.until(

@@ -28,11 +28,7 @@ public record Addresses(ClusterConfig config) {
         S3Location store = S3Location.of(config);
         String outsideSource = config.get(Settings.SOURCE_URL);
         Map<String, String> variables = new LinkedHashMap<>();
-        variables.put(
-                "TIDEWATER_SOURCE_URL",
-                outsideSource.isEmpty()
-                        ? libpq(Role.SOURCE, ClusterConfig.SOURCE_DATABASE) + "?target_session_attrs=read-write"
-                        : outsideSource);
+        variables.put("TIDEWATER_SOURCE_URL", outsideSource.isEmpty() ? builtInSourceUrl() : outsideSource);
         variables.put("TIDEWATER_LIVE_URL", libpq(Role.QUERY, "live"));
         variables.put("TIDEWATER_APPLIED_URL", libpq(Role.QUERY, "applied"));
         variables.put(
@@ -55,13 +51,19 @@ public record Addresses(ClusterConfig config) {
         return variables;
     }
 
-    /** Finds the built-in source's leader, or the PostgreSQL database. */
+    /** Without a time-out, libpq would wait for ever for a paused node that is listed before the leader. */
+    private String builtInSourceUrl() {
+        return libpq(Role.SOURCE, ClusterConfig.SOURCE_DATABASE) + "?target_session_attrs=read-write"
+                + (config.nodes(Role.SOURCE).size() > 1 ? "&connect_timeout=2" : "");
+    }
+
+    /** Finds the built-in source's leader, or the PostgreSQL database. Nodes are tried in random order, so a paused one holds up only some connections. */
     public String sourceJdbcUrl() {
         if (PostgresMirror.isUsedBy(config)) {
             return SourceUrl.parse(config.get(Settings.SOURCE_URL)).jdbcUrl();
         }
         return jdbc(config.nodes(Role.SOURCE), ClusterConfig.SOURCE_DATABASE)
-                + "&targetServerType=primary&hostRecheckSeconds=0";
+                + "&targetServerType=primary&hostRecheckSeconds=0&loadBalanceHosts=true";
     }
 
     /** Tries the query nodes in turn, beginning with the one at {@code first}, counted round and round. */

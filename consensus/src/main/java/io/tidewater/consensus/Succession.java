@@ -1,0 +1,198 @@
+package io.tidewater.consensus;
+
+import io.tidewater.base.NodeSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the leader in two cases where Ratis is slow to, or never would. Both only start an ordinary election, and both
+ * go by evidence that a machine short of processor time does not produce.
+ *
+ * <ul>
+ *   <li>A leader whose disk is full, or far slower than its followers', hands over to one of them.
+ *   <li>When a majority finds the leader's port closed, the one with the longest log stands at once.
+ * </ul>
+ */
+final class Succession {
+    static final Duration STEP = Duration.ofMillis(25);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+    /** Long enough for members that share the disk to find it full too. */
+    private static final int STEPS_WITHOUT_ROOM = 12;
+
+    private static final long TRANSFER_MILLIS = 1000;
+
+    private static final Comparator<Map.Entry<NodeSpec, Standing>> BY_LOG = Comparator.comparing(
+                    (Map.Entry<NodeSpec, Standing> member) ->
+                            member.getValue().status().log())
+            .thenComparing(member -> member.getKey().name());
+
+    private final GroupConfig config;
+    private final PeerChannels peers;
+    private final RaftServer.Division division;
+    private final BooleanSupplier hasRoom;
+    private final LongSupplier followersIndex;
+    private SyncLag lag = new SyncLag();
+    private int stepsWithoutRoom;
+    private long leaderOpenAt = System.nanoTime();
+    private volatile boolean orphaned;
+    private volatile boolean handingOver;
+    private volatile boolean stoodEarly;
+
+    /** @param followersIndex the last entry that followers enough for a majority of the group have synced */
+    Succession(
+            GroupConfig config,
+            PeerChannels peers,
+            RaftServer.Division division,
+            BooleanSupplier hasRoom,
+            LongSupplier followersIndex) {
+        this.config = config;
+        this.peers = peers;
+        this.division = division;
+        this.hasRoom = hasRoom;
+        this.followersIndex = followersIndex;
+    }
+
+    boolean isOrphaned() {
+        return orphaned;
+    }
+
+    boolean isHandingOver() {
+        return handingOver;
+    }
+
+    boolean hasStoodEarly() {
+        return stoodEarly;
+    }
+
+    /** Blocks on silent peers. */
+    void step(Supplier<Standing> own) throws IOException {
+        Optional<NodeSpec> closed = closedLeader();
+        orphaned = closed.isPresent();
+        if (closed.isPresent()) {
+            standIfBest(closed.get(), own.get());
+        }
+        Optional<String> unfitness = unfitness();
+        if (unfitness.isPresent()) {
+            forgetUnfitness();
+            handOver(unfitness.get());
+        }
+    }
+
+    /** A connection that failed before the leader's last message proves nothing: it has yet to be tried again. */
+    private Optional<NodeSpec> closedLeader() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        Optional<NodeSpec> closed = config.others().stream()
+                .filter(peer -> RaftPeerId.valueOf(peer.name()).equals(leader) && peers.cannotConnect(peer))
+                .findAny();
+        if (closed.isEmpty()) {
+            leaderOpenAt = System.nanoTime();
+            return closed;
+        }
+        RoleInfoProto role = division.getInfo().getRoleInfoProto();
+        long closedMillis = Duration.ofNanos(System.nanoTime() - leaderOpenAt).toMillis();
+        return closed.filter(_ -> role.hasFollowerInfo()
+                && role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs()
+                        >= Math.max(STEP.toMillis(), closedMillis - 2 * STEP.toMillis()));
+    }
+
+    private void standIfBest(NodeSpec leader, Standing own) throws IOException {
+        Map<NodeSpec, Standing> orphans = ask(
+                peer -> !peer.equals(leader),
+                peer -> peer.orphaned() && peer.status().term() == own.status().term());
+        orphans.put(config.self(), own);
+        if (orphans.size() < config.majority() || !best(orphans).equals(config.self())) {
+            return;
+        }
+        LOG.info("{} has closed its port, so this member stands for election", leader.name());
+        stoodEarly = true;
+        LogPosition log = own.status().log();
+        // Ratis has no call for this, but stands at once when its leader asks it to.
+        division.getRaftServer()
+                .startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                                        division.getMemberId().getGroupId()))
+                                .setRequestorId(
+                                        RaftPeerId.valueOf(leader.name()).toByteString())
+                                .setReplyId(division.getId().toByteString()))
+                        .setLeaderLastEntry(
+                                TermIndex.valueOf(log.term(), log.index()).toProto())
+                        .build());
+    }
+
+    private Optional<String> unfitness() {
+        if (!division.getInfo().isLeader()) {
+            forgetUnfitness();
+            return Optional.empty();
+        }
+        stepsWithoutRoom = hasRoom.getAsBoolean() ? 0 : stepsWithoutRoom + 1;
+        if (stepsWithoutRoom >= STEPS_WITHOUT_ROOM) {
+            return Optional.of("full");
+        }
+        // In this order, so that a delay between the two is not taken for a slow disk.
+        long followers = followersIndex.getAsLong();
+        return lag.isTooLong(division.getRaftLog().getFlushIndex(), followers)
+                ? Optional.of("far slower than its followers'")
+                : Optional.empty();
+    }
+
+    private void forgetUnfitness() {
+        lag = new SyncLag();
+        stepsWithoutRoom = 0;
+    }
+
+    /** Only to followers that can commit without this member. */
+    private void handOver(String unfitness) throws IOException {
+        Map<NodeSpec, Standing> fit = ask(_ -> true, Standing::hasRoom);
+        if (fit.size() < config.majority()) {
+            return;
+        }
+        String successor = best(fit).name();
+        LOG.warn("This member's disk is {}, so it hands the lead to {}", unfitness, successor);
+        handingOver = true;
+        try {
+            division.getRaftServer()
+                    .transferLeadership(new TransferLeadershipRequest(
+                            ClientId.randomId(),
+                            division.getId(),
+                            division.getMemberId().getGroupId(),
+                            0,
+                            RaftPeerId.valueOf(successor),
+                            TRANSFER_MILLIS));
+        } finally {
+            handingOver = false;
+        }
+    }
+
+    /** The admitted peers that give the wanted answer. */
+    private Map<NodeSpec, Standing> ask(Predicate<NodeSpec> whom, Predicate<Standing> wanted) {
+        return PeerChannels.answers(config.others().stream().filter(whom).toList(), peers::standing).entrySet().stream()
+                .filter(answer -> answer.getValue().status().floor() != null && wanted.test(answer.getValue()))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private static NodeSpec best(Map<NodeSpec, Standing> members) {
+        return members.entrySet().stream().max(BY_LOG).orElseThrow().getKey();
+    }
+}

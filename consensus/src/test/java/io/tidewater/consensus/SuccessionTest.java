@@ -1,0 +1,93 @@
+package io.tidewater.consensus;
+
+import static io.tidewater.testkit.Eventually.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.ratis.server.raftlog.segmented.HungDisks;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SuccessionTest {
+    private static final long RARELY = 1L << 30;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aLeaderWhoseDiskHangsHandsOverAndLosesNothing() throws IOException {
+        try (var disks = new HungDisks();
+                var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(5);
+            int hung = group.leader();
+
+            disks.hang(group.group.members().get(hung).name());
+            var _ = group.leadership().append(TestGroup.entry("stuck"));
+
+            until("another member leads", () -> group.leads(group.after(hung, 1)) || group.leads(group.after(hung, 2)));
+            group.acknowledged.add("stuck"); // Both followers have it.
+            group.write(5);
+            disks.mend();
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aLeaderWithoutRoomHandsOverOnceAMajorityHasSome() throws Exception {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            int full = group.leader();
+            Leadership leadership = group.leadership();
+            group.machines[group.after(full, 1)].hasRoom = false;
+            group.machines[full].hasRoom = false;
+
+            Thread.sleep(Succession.STEP.multipliedBy(40));
+            assertThat(leadership.isActive()).isTrue();
+
+            group.machines[group.after(full, 1)].hasRoom = true;
+            until("another member leads", () -> group.leader() != full);
+            group.write(5);
+            group.awaitAgreement();
+        }
+    }
+
+    /** On a busy machine a time-out may come first, so this asks only that it happens. */
+    @Test
+    void aLeaderThatClosesItsPortIsReplacedWithoutWaitingForATimeOut() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            boolean stoodEarly = false;
+            group.startAll();
+            for (int attempt = 0; attempt < 5 && !stoodEarly; attempt++) {
+                int leader = group.leader();
+                group.stop(leader);
+                group.write(5);
+                stoodEarly = group.running().anyMatch(member -> group.replicas[member].hasStoodEarly());
+                group.start(leader);
+                group.awaitAgreement();
+            }
+            assertThat(stoodEarly).isTrue();
+        }
+    }
+
+    @Test
+    void onlyAnUnbrokenRunOfSlowSyncsIsTooLong() {
+        assertThat(findsLag(30, 30, 30)).isTrue();
+        assertThat(findsLag(100)).isTrue();
+        assertThat(findsLag(30, 1, 30, 1, 30)).isFalse();
+        assertThat(findsLag(IntStream.generate(() -> 5).limit(1000).toArray())).isFalse();
+    }
+
+    /** The leader syncs each entry so many steps after its followers. */
+    private static boolean findsLag(int... waits) {
+        var lag = new SyncLag();
+        var index = new AtomicInteger();
+        return IntStream.of(waits).anyMatch(wait -> {
+            int entry = index.incrementAndGet();
+            return IntStream.range(0, wait).anyMatch(_ -> lag.isTooLong(entry - 1, entry));
+        });
+    }
+}
