@@ -7,6 +7,7 @@ import sys
 
 PLOTS = {
     "commits": "Commits acknowledged each second",
+    "commit_p99_ms": "Commit time, p99 of each second (ms)",
     "staleness_p99_ms": "Staleness, p99 of each second (ms)",
     "dashboard_p99_ms": "Dashboard wait, p99 of each second (ms)",
 }

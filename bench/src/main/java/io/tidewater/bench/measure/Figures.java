@@ -71,8 +71,7 @@ public final class Figures {
                 Math.round(acknowledged.length / seconds),
                 Math.round(rows / seconds),
                 offered == 0 ? 1 : acknowledged.length / (double) offered,
-                Spread.ofMicros(IntStream.of(acknowledged)
-                        .mapToLong(ticket -> ledger.acknowledgedAt(ticket) - ledger.due(ticket))),
+                commitTimes(acknowledged),
                 longestGap(from, to) / 1000,
                 due.size(),
                 due.stream().filter(read -> read.position().isEmpty()).count(),
@@ -94,8 +93,9 @@ public final class Figures {
 
     /** One line for each second. */
     public List<String> csv(long from, long to) {
-        List<String> lines = new ArrayList<>(List.of(
-                "second,commits,staleness_p99_ms,dashboard_p50_ms,dashboard_p99_ms,pending_rows,store_objects"));
+        List<String> lines = new ArrayList<>(
+                List.of(
+                        "second,commits,staleness_p99_ms,dashboard_p50_ms,dashboard_p99_ms,pending_rows,store_objects,commit_p99_ms"));
         for (long start = from; start + Micros.SECOND <= to; start += Micros.SECOND) {
             long stop = start + Micros.SECOND;
             Spread waits = waits(due(start, stop).stream());
@@ -107,7 +107,8 @@ public final class Figures {
                             waits.p50(),
                             waits.p99(),
                             Timeline.peak(window, ClusterStatus::pendingRows),
-                            Timeline.peak(window, ClusterStatus::storeObjects))
+                            Timeline.peak(window, ClusterStatus::storeObjects),
+                            commitTimes(acknowledged(start, stop)).p99())
                     .map(String::valueOf)
                     .collect(Collectors.joining(",")));
         }
@@ -128,6 +129,11 @@ public final class Figures {
         return reads.stream()
                 .filter(read -> read.due() >= from && read.due() < to)
                 .toList();
+    }
+
+    private Spread commitTimes(int[] tickets) {
+        return Spread.ofMicros(
+                IntStream.of(tickets).mapToLong(ticket -> ledger.acknowledgedAt(ticket) - ledger.due(ticket)));
     }
 
     /** A commit that no read held counts as stale until the end of the run. */

@@ -7,18 +7,17 @@ import com.google.common.io.ByteStreams;
 import io.tidewater.store.namespace.BlobId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
 
 /** Writes a blob's file from the object's bytes. */
 final class BlobWriter implements ByteSink {
     private final BlobId id;
-    private final FileChannel file;
+    private final ByteSink file;
     private final ByteArrayDataOutput checksums = ByteStreams.newDataOutput();
     private CRC32C checksum;
     private long size;
 
-    BlobWriter(BlobId id, FileChannel file) {
+    BlobWriter(BlobId id, ByteSink file) {
         this.id = id;
         this.file = file;
         this.checksum = Blob.startChecksum(id, 0);
@@ -36,20 +35,14 @@ final class BlobWriter implements ByteSink {
                 checksum = Blob.startChecksum(id, size / BLOCK_BYTES);
             }
         }
-        writeFully(file, piece);
+        file.write(piece);
     }
 
     Blob finish() throws IOException {
         if (size % BLOCK_BYTES != 0) {
             checksums.writeInt((int) checksum.getValue());
         }
-        writeFully(file, ByteBuffer.wrap(checksums.toByteArray()));
+        file.write(ByteBuffer.wrap(checksums.toByteArray()));
         return new Blob(id, size);
-    }
-
-    static void writeFully(FileChannel file, ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            file.write(bytes);
-        }
     }
 }

@@ -80,21 +80,17 @@ public final class Disk {
 
     /** Keeps another node's file, if its checksums pass here. */
     void receive(Blob blob, ByteSource fileBytes) throws IOException {
-        try (Draft draft = draft(blob, file -> fileBytes.sendTo(piece -> BlobWriter.writeFully(file, piece)))) {
+        try (Draft draft = draft(blob, fileBytes)) {
             verify(draft.file(), blob);
             keep(draft);
         }
     }
 
-    private interface Filler {
-        void fill(FileChannel file) throws IOException;
-    }
-
-    private Draft draft(Blob blob, Filler filler) throws IOException {
+    private Draft draft(Blob blob, ByteSource fileBytes) throws IOException {
         requireRoom(blob.fileBytes());
         var draft = new Draft(blob, newDraftPath());
         try (FileChannel file = FileChannel.open(draft.file(), CREATE_NEW, WRITE)) {
-            filler.fill(file);
+            fileBytes.sendTo(new SteadyFile(file));
             return draft;
         } catch (IOException | RuntimeException e) {
             draft.close();
