@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.tidewater.apply.changes.ChangeCompactor;
 import io.tidewater.apply.changes.FeedCompactor;
 import io.tidewater.apply.changes.SegmentMerger;
+import io.tidewater.apply.cleanup.CacheSweeper;
 import io.tidewater.apply.cleanup.Cleaner;
 import io.tidewater.apply.cleanup.OrphanSweeper;
 import io.tidewater.apply.commit.Checkpointer;
@@ -39,6 +40,7 @@ final class Term {
     private final Checkpointer checkpointer;
     private final Cleaner cleaner;
     private final OrphanSweeper sweeper;
+    private final CacheSweeper caches;
     private final Pace compactions;
     private final Duration cleanupPause;
 
@@ -62,6 +64,7 @@ final class Term {
         cleaner =
                 new Cleaner(bench, committer, metalog, versions, options.tablesRetention(), options.changesRetention());
         sweeper = new OrphanSweeper(bench, committer, options.tablesRetention());
+        caches = new CacheSweeper(committer, keys, vectors);
         compactions = new Pace(bench.environment(), options.interval());
         cleanupPause = Comparators.min(
                 Duration.ofSeconds(10), options.tablesRetention().dividedBy(4));
@@ -106,6 +109,7 @@ final class Term {
     }
 
     private Duration clean() {
+        caches.step();
         boolean moreToDelete = cleaner.step();
         boolean moreToSweep = sweeper.step();
         return moreToDelete || moreToSweep ? Duration.ZERO : cleanupPause;

@@ -124,6 +124,29 @@ class ApplyTest {
     }
 
     @Test
+    void objectsAndCachedKeysFollowTheDataAndNotTheUptime() {
+        Orders orders = new Orders(1, Orders.Keying.UUID, 3, 8);
+        TestMirror mirror = mirrorOf(DEFAULTS, Duration.ofMinutes(1), List.of(orders));
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, 0, 1, 0)));
+        long[] cached = new long[2];
+        long[] objects = new long[2];
+        for (int round = 0; round < 600; round++) {
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 0, 0, 1, 300)));
+            mirror.round();
+            int age = round < 100 ? 0 : 1;
+            cached[age] = Math.max(cached[age], mirror.gauge("apply_key_cache_bytes"));
+            objects[age] = Math.max(
+                    objects[age],
+                    mirror.objects.keys().stream()
+                            .filter(key -> !key.startsWith("floors/"))
+                            .count());
+        }
+        assertThat(cached[1]).isLessThan(cached[0] * 3 / 2);
+        assertThat(objects[1]).isLessThan(objects[0] * 3 / 2);
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+    }
+
+    @Test
     void theFeedExpiresAndTheTableKeepsTheFilesThatItShares() {
         Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 5);
         TestMirror mirror = mirrorOf(DEFAULTS, Duration.ofSeconds(35), List.of(orders));

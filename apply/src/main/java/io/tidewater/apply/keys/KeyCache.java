@@ -26,23 +26,26 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The keys of files by row group, as far as they fit. What is missing costs one request for each group. */
 public final class KeyCache {
-    private sealed interface Name {}
+    private sealed interface Name {
+        Extent extent();
+    }
 
-    private record GroupsOf(Extent file) implements Name {}
+    private record GroupsOf(Extent extent) implements Name {}
 
-    private record SpansOf(Extent file, int group) implements Name {}
+    private record SpansOf(Extent extent, int group) implements Name {}
 
-    private record OutlineOf(Extent file) implements Name {}
+    private record OutlineOf(Extent extent) implements Name {}
 
-    private record PagesOf(Extent directory) implements Name {}
+    private record PagesOf(Extent extent) implements Name {}
 
-    private record PageAt(Extent page) implements Name {}
+    private record PageAt(Extent extent) implements Name {}
 
     private record Directory(List<KeyPage.Place> pages) {}
 
@@ -79,6 +82,11 @@ public final class KeyCache {
 
     public long cachedBytes() {
         return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
+    /** Drops what it knows of other files and pages than these. */
+    public void retain(Predicate<Extent> wanted) {
+        cache.asMap().keySet().removeIf(name -> !wanted.test(name.extent()));
     }
 
     /** Takes the keys of a file that was just written. */

@@ -11,9 +11,13 @@ import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,7 +35,8 @@ public final class KeyIndexer {
     private final KeyCache keys;
     private final DeleteVectors vectors;
     private final Duration pause;
-    private long steps;
+    /** By table, the id up to which its files have been found to need no key run. */
+    private final Map<Integer, Long> checkedThrough = new HashMap<>();
 
     public KeyIndexer(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors, Duration interval) {
         this.bench = bench;
@@ -44,12 +49,10 @@ public final class KeyIndexer {
     /** Writes at most one key run for each table, and returns how long to wait before the next step. */
     public Duration step() {
         boolean worked = false;
-        steps++;
+        checkedThrough.keySet().retainAll(committer.state().tables().keySet());
         for (int id : committer.state().tables().keySet()) {
             TableState table = committer.state().tables().get(id);
-            worked |= table != null
-                    && steps % (1 + table.files().size() / bench.limits().recentFiles()) == 0
-                    && (dropUnused(table) || indexFiles(table) || mergeRuns(table));
+            worked |= table != null && (dropUnused(table) || indexNewFiles(table) || mergeRuns(table));
         }
         return worked ? Duration.ZERO : pause;
     }
@@ -61,13 +64,31 @@ public final class KeyIndexer {
         return !unused.isEmpty() && replace(table, unused, Optional.empty());
     }
 
+    /** Runs only shrink, so the old ones are worth a look only when a large one has joined them. */
+    private boolean indexNewFiles(TableState table) {
+        Collection<TargetFile> added = table.files()
+                .tailMap(checkedThrough.getOrDefault(table.id(), 0L), false)
+                .values();
+        if (Run.of(added).stream().anyMatch(this::isLarge) && indexFiles(table)) {
+            return true;
+        }
+        if (!added.isEmpty()) {
+            checkedThrough.put(table.id(), table.files().lastKey());
+        }
+        return false;
+    }
+
+    private boolean isLarge(Run run) {
+        return run.liveBytes() > bench.limits().largestRunBytes();
+    }
+
     private boolean indexFiles(TableState table) {
         Set<Long> covered = table.keyRuns().values().stream()
                 .flatMap(run -> run.fileIds().stream())
                 .collect(Collectors.toSet());
         List<Run> large = Run.of(table.files().values()).stream()
-                .filter(run -> run.liveBytes() > bench.limits().largestRunBytes()
-                        && !covered.contains(run.files().getFirst().id()))
+                .filter(run ->
+                        isLarge(run) && !covered.contains(run.files().getFirst().id()))
                 .toList();
         Optional<List<Run>> chosen = large.reversed().stream()
                 .limit(FAN_IN * FAN_IN)

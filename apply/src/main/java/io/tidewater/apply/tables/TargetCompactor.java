@@ -2,6 +2,7 @@ package io.tidewater.apply.tables;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.commit.ObjectNames;
@@ -17,8 +18,9 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +45,9 @@ public final class TargetCompactor {
     private final RewritePlanner planner;
     private final JobBoard board;
     private final List<Posted> posted = new CopyOnWriteArrayList<>();
+    /** By table, how deep the last round found work that it could not post. */
+    private Map<Integer, Integer> unfinished = Map.of();
+
     private long rounds;
 
     public TargetCompactor(
@@ -97,24 +102,35 @@ public final class TargetCompactor {
         long nowMicros = Math.max(
                 state.applied().head().commitTimeMicros(),
                 state.applied().head().freshAsOfMicros());
-        rounds++;
+        Map<Integer, Integer> postponed = new HashMap<>();
         List<Rewrite> small = new ArrayList<>();
         for (TableState table : state.tables().values()) {
-            int recent = bench.limits().recentFiles();
-            Collection<TargetFile> files = rounds % (1 + table.files().size() / recent) == 0
-                    ? table.files().values()
-                    : Lists.newArrayList(Iterables.limit(
-                                    table.files().descendingMap().values(), recent))
-                            .reversed();
+            int depth = Math.max(depthOfRound(), unfinished.getOrDefault(table.id(), 0));
+            List<TargetFile> files = Lists.newArrayList(
+                            Iterables.limit(table.files().descendingMap().values(), depth))
+                    .reversed();
             for (Rewrite job : planner.plan(table.schema(), files, busy, nowMicros)) {
                 if (job.bytes() < bench.limits().settledBytes()) {
                     small.add(job);
                 } else if (posted.size() < MOST_POSTED) {
                     post(job);
+                } else {
+                    postponed.put(table.id(), depth);
                 }
             }
         }
+        unfinished = postponed;
+        rounds++;
         Tiers.within(bench.limits().taskBytes() / 2, small, Rewrite::bytes).forEach(this::runHere);
+    }
+
+    /**
+     * How many of each table's newest files to look at. Older files ripen more slowly, so every fourth round looks four
+     * times as deep, and a term's first looks at all. That is a few dozen files a round for each such step.
+     */
+    private int depthOfRound() {
+        int doublings = Math.min(Integer.SIZE, Long.numberOfTrailingZeros(rounds)) / 2 * 2;
+        return Ints.saturatedCast((long) bench.limits().recentFiles() << doublings);
     }
 
     private void post(Rewrite job) {

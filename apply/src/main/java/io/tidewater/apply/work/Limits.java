@@ -48,9 +48,9 @@ public record Limits(
         return (long) fileBytes * fanIn;
     }
 
-    /** How many of a table's newest files every round looks at. The others are looked at the less often the more there are. */
+    /** How many of a table's newest files every round looks at one by one: two merges' worth of each kind. */
     public int recentFiles() {
-        return 2 * fanIn * fanIn * fanIn;
+        return 4 * fanIn;
     }
 
     /** A file at least this large is not rewritten merely to have fewer files. */

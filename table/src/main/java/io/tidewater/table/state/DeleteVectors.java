@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.vector.Mask;
+import java.util.function.Predicate;
 
 /** Reads the masks of target files, and keeps their stored parts in a bounded cache. Any thread may use it. */
 public final class DeleteVectors {
@@ -31,6 +32,15 @@ public final class DeleteVectors {
     /** Saves reading back a vector that this node has just stored. */
     public void remember(Deletes.Stored stored, Mask mask) {
         cache.put(stored, mask);
+    }
+
+    public long cachedBytes() {
+        return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
+    /** Drops all vectors but these. */
+    public void retain(Predicate<Extent> wanted) {
+        cache.asMap().keySet().removeIf(stored -> !wanted.test(stored.extent()));
     }
 
     private Mask load(Deletes.Stored stored) {
