@@ -61,7 +61,10 @@ function fillTable(id, headings, rows) {
 }
 
 function showHealth(healthy, problems) {
-  Object.assign(byId("health"), { textContent: healthy ? "Healthy" : "Not healthy", className: healthy ? "good" : "bad" });
+  Object.assign(byId("health"), {
+    textContent: healthy ? "Healthy" : "Not healthy",
+    className: healthy ? "good" : "bad",
+  });
   byId("problems").replaceChildren(...problems.map((problem) => textElement("li", problem)));
 }
 
@@ -74,10 +77,20 @@ function show(status, previous) {
   showHealth(status.healthy, status.problems);
   const stored = `${number(status.store_objects)} objects, ${bytes(status.store_bytes)}`;
   byId("positions").replaceChildren(
-    card("position", "Committed in the source", number(status.source_position), `${bytes(status.source_backlog_bytes)} of log held`),
+    card(
+      "position",
+      "Committed in the source",
+      number(status.source_position),
+      `${bytes(status.source_backlog_bytes)} of log held`,
+    ),
     card("position", "→ Captured in the store", number(status.captured_position), stored),
     card("position", "→ Served by live views", number(status.live_position), "target tables and pending changes"),
-    card("position", "→ Applied to target tables", number(status.applied_position), status.apply_paused ? "paused" : "running"),
+    card(
+      "position",
+      "→ Applied to target tables",
+      number(status.applied_position),
+      status.apply_paused ? "paused" : "running",
+    ),
   );
   byId("plots").replaceChildren(...plots.map((plot) => plotCard(plot, status, previous)));
   fillTable("nodes", ["Node", "State", "Address", "Memory"], status.nodes.map(nodeRow));

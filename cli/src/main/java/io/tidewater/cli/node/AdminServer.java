@@ -59,6 +59,7 @@ final class AdminServer {
                 case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
                 case "/tables" -> Reply.ok(JSON, Json.bytes(tables.read()));
                 case "/" -> resource("status.html", "text/html; charset=utf-8");
+                case "/status.css" -> resource("status.css", "text/css; charset=utf-8");
                 case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
                 default ->
                     new Reply(
