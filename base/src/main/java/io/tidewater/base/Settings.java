@@ -147,6 +147,10 @@ public final class Settings {
             "When all ports use TLS, with the cluster's own certificates: `auto`, once any node is off loopback, or `always`.",
             "auto",
             "always");
+    public static final Setting<Duration> ELECTION_TIMEOUT = duration(
+            "cluster.election_timeout",
+            "500ms",
+            "Silence after which source or store nodes replace their leader. Longer suits slow machines and networks.");
     public static final Setting<String> STORE_URL =
             text("store.url", "s3://tidewater", "The bucket, and the prefix in it, that holds the mirror.");
     public static final Setting<String> STORE_ENDPOINT = text(

@@ -16,10 +16,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 final class SystemEnvironment implements Environment {
+    /** Each run of this many late requests adds the caller's patience once more, up to the limit. */
+    private static final int LATE_PER_STRETCH = 4;
+
+    private static final int MAX_STRETCH = 8;
+
+    private final AtomicInteger lateInARow = new AtomicInteger();
     private final Executor io;
     private final Executor cpu;
 
@@ -90,9 +97,12 @@ final class SystemEnvironment implements Environment {
     @Override
     public <T> T hedged(Duration patience, Supplier<T> request) {
         var attempts = new ExecutorCompletionService<T>(io);
+        long start = nanoTime();
         attempts.submit(request::get);
         try {
-            Future<T> first = attempts.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+            // When every request is late the service is overloaded, and sending each twice would keep it so.
+            int stretch = Math.min(MAX_STRETCH, 1 + lateInARow.get() / LATE_PER_STRETCH);
+            Future<T> first = attempts.poll(stretch * patience.toNanos(), TimeUnit.NANOSECONDS);
             if (first == null) {
                 attempts.submit(request::get);
                 first = attempts.take();
@@ -100,6 +110,8 @@ final class SystemEnvironment implements Environment {
                     first = attempts.take();
                 }
             }
+            boolean late = nanoTime() - start > patience.toNanos();
+            lateInARow.updateAndGet(count -> late ? Math.min(count + 1, MAX_STRETCH * LATE_PER_STRETCH) : 0);
             return first.get();
         } catch (InterruptedException e) {
             throw cancelled();

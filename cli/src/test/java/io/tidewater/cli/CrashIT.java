@@ -63,7 +63,7 @@ class CrashIT {
     }
 
     @Test
-    void upLeavesAloneANodeThatRunsInTheForeground(@TempDir Path dir) throws IOException {
+    void upAndDownLeaveAloneANodeThatRunsInTheForeground(@TempDir Path dir) throws IOException {
         try (TestCluster cluster = TestCluster.small(dir)) {
             cluster.local().killAll();
             Process node = new ProcessBuilder(
@@ -79,6 +79,9 @@ class CrashIT {
             try {
                 cluster.awaitStatus(status -> status.nodes().getFirst().up());
                 cluster.run("up").succeeded();
+                assertThat(cluster.run("start", "store-1").err()).contains("store-1 is already running");
+                assertThat(cluster.run("down").succeeded().out())
+                        .contains("Stopped 3 nodes", "store-1 still runs, as process " + node.pid());
                 assertThat(node.isAlive()).isTrue();
             } finally {
                 node.destroyForcibly();

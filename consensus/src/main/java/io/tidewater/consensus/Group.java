@@ -2,6 +2,8 @@ package io.tidewater.consensus;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Settings;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -9,6 +11,10 @@ import java.util.stream.Collectors;
 public record Group(ClusterConfig cluster, List<NodeSpec> members) {
     public Group {
         members = List.copyOf(members);
+    }
+
+    Duration electionTimeout() {
+        return cluster.get(Settings.ELECTION_TIMEOUT);
     }
 
     /** Unique to this role of this cluster, so that another group's disk or peer is never mistaken for ours. */

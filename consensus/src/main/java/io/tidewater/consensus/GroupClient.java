@@ -17,19 +17,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * paused or cut-off leader costs only the election.
  */
 public final class GroupClient implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofMillis(150);
-    private static final Duration SEARCH_EVERY = Duration.ofMillis(50);
+    /** A call is slow once it has taken this many pauses between searches. */
+    private static final int SEARCHES_OF_PATIENCE = 3;
 
     private record KnownLeader(NodeSpec member, long term) {}
 
     private final List<NodeSpec> members;
     private final PeerChannels channels;
-    private final AtomicLong searchedAt = new AtomicLong(System.nanoTime() - SEARCH_EVERY.toNanos());
+    private final AtomicLong searchedAt;
+    private final Duration searchEvery;
     private volatile KnownLeader leader;
 
     public GroupClient(Group group) {
         this.members = group.members();
         this.channels = new PeerChannels(group, ClusterTls.forClient(group.cluster()));
+        this.searchEvery = group.electionTimeout().dividedBy(10);
+        this.searchedAt = new AtomicLong(System.nanoTime() - searchEvery.toNanos());
         this.leader = new KnownLeader(members.getFirst(), 0);
     }
 
@@ -58,7 +61,7 @@ public final class GroupClient implements AutoCloseable {
                 } catch (ExecutionException e) {
                     cause = asked.member().name() + ": " + e.getMessage();
                     searchForLeader();
-                    Thread.sleep(SEARCH_EVERY.dividedBy(2));
+                    Thread.sleep(searchEvery.dividedBy(2));
                 } catch (TimeoutException _) {
                     cause = asked.member().name() + " no longer leads";
                 }
@@ -74,7 +77,7 @@ public final class GroupClient implements AutoCloseable {
             throws InterruptedException, ExecutionException, TimeoutException {
         while (true) {
             try {
-                return reply.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+                return reply.get(SEARCHES_OF_PATIENCE * searchEvery.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
                 if (!leader.member().equals(asked.member())) {
                     throw e;
@@ -87,7 +90,7 @@ public final class GroupClient implements AutoCloseable {
     private void searchForLeader() {
         long last = searchedAt.get();
         long now = System.nanoTime();
-        if (now - last >= SEARCH_EVERY.toNanos() && searchedAt.compareAndSet(last, now)) {
+        if (now - last >= searchEvery.toNanos() && searchedAt.compareAndSet(last, now)) {
             for (NodeSpec member : members) {
                 var _ = channels.status(member).thenAccept(status -> learn(member, status));
             }

@@ -35,7 +35,6 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 
 /** Connections to a group's members, apart from those of the log so that calls never queue behind entries. */
 final class PeerChannels implements AutoCloseable {
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RECONNECT_EVERY = Duration.ofMillis(100);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(3);
 
@@ -48,8 +47,10 @@ final class PeerChannels implements AutoCloseable {
 
     private final Map<PeerRpc, MethodDescriptor<byte[], byte[]>> methods = new EnumMap<>(PeerRpc.class);
     private final Map<NodeSpec, Link> links = new HashMap<>();
+    private final Duration statusTimeout;
 
     PeerChannels(Group group, ClusterTls tls) {
+        statusTimeout = group.electionTimeout().multipliedBy(2);
         SslContext encryption = clientContext(tls);
         for (PeerRpc rpc : PeerRpc.values()) {
             methods.put(rpc, rpc.method(group));
@@ -81,12 +82,12 @@ final class PeerChannels implements AutoCloseable {
     }
 
     CompletableFuture<PeerStatus> status(NodeSpec member) {
-        return call(member, PeerRpc.STATUS, new byte[0], STATUS_TIMEOUT)
+        return call(member, PeerRpc.STATUS, new byte[0], statusTimeout)
                 .thenApply(reply -> Json.parse(reply, PeerStatus.class));
     }
 
     CompletableFuture<Standing> standing(NodeSpec member) {
-        return call(member, PeerRpc.STANDING, new byte[0], STATUS_TIMEOUT)
+        return call(member, PeerRpc.STANDING, new byte[0], statusTimeout)
                 .thenApply(reply -> Json.parse(reply, Standing.class));
     }
 

@@ -297,6 +297,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     }
 
     private List<String> problems(boolean hasLeader) {
+        if (admission.floor() == null && admission.silent().isEmpty()) {
+            return List.of("It is checking with its group whether its disk is current.");
+        }
         if (admission.floor() == null) {
             return List.of(
                     ("It cannot tell whether its disk is current without a leader, or else %s. Start them, or if they are"

@@ -79,10 +79,11 @@ final class RatisSettings {
     private static void setElections(RaftProperties properties, GroupConfig config) {
         // A follower notices silence after one to two of these. Pre-votes keep a lone slow follower from deposing.
         boolean alone = config.members().size() == 1;
-        Rpc.setTimeoutMin(properties, millis(alone ? 50 : 500));
-        Rpc.setTimeoutMax(properties, millis(alone ? 100 : 750));
+        long timeout = alone ? 50 : config.group().electionTimeout().toMillis();
+        Rpc.setTimeoutMin(properties, millis(timeout));
+        Rpc.setTimeoutMax(properties, millis(timeout * 3 / 2));
         // This also bars a deposed leader from the next election, though it may hold the only complete log.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, alone ? NEVER : millis(1000));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, alone ? NEVER : millis(2 * timeout));
         RaftServerConfigKeys.setCloseThreshold(properties, NEVER); // A paused process must come back.
     }
 

@@ -23,6 +23,12 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
 
     private static final int DEFAULT_NODES = 10;
 
+    /** At their usual pace, polls and heartbeats alone would fill a crowded machine. */
+    private static final Map<String, String> WHEN_CROWDED = Map.of(
+            Settings.QUERY_HEAD_CHECK_INTERVAL.name(), "200ms",
+            Settings.CAPTURE_INTERVAL.name(), "500ms",
+            Settings.ELECTION_TIMEOUT.name(), "1500ms");
+
     public ClusterPlan {
         nodeCounts.forEach((role, count) -> {
             if (role == Role.SOURCE ? count != 1 && count != 3 : count < 1) {
@@ -64,11 +70,8 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
             };
             grow(nodes, role, count, base, dir);
         }
-        Map<String, String> fitted = new HashMap<>(settings);
-        if (Runtime.getRuntime().availableProcessors() < nodes.size()) {
-            // At their usual pace, head checks alone would fill a machine this small.
-            fitted.putIfAbsent("query.head_check_interval", "50ms");
-        }
+        Map<String, String> fitted = new HashMap<>(JavaOptions.isCrowded(nodes.size()) ? WHEN_CROWDED : Map.of());
+        fitted.putAll(settings);
         ClusterConfig config = ClusterConfig.generate(nodes, fitted);
         return outsideStore ? config.withSecrets(withOutsideKeys(config.secrets())) : config;
     }

@@ -33,6 +33,10 @@ public final class JavaOptions {
             "-Djdk.virtualThreadScheduler.parallelism="
                     + Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12));
 
+    /** Nodes that share cores would spend minutes in the optimising compiler, and gain nothing from G1's threads. */
+    private static final List<String> WHEN_CROWDED =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:+UseTransparentHugePages");
+
     /** @param weight its claim on the host's memory, beside the other nodes there */
     private record Needs(Setting<OptionalLong> heap, int weight, long maxUsefulHeap, List<String> options) {}
 
@@ -47,14 +51,13 @@ public final class JavaOptions {
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        options.addAll(needs.options());
-        if (Runtime.getRuntime().availableProcessors()
-                < neighbours(config, node).count()) {
-            // With less than a core each, nodes spend their first minutes in the optimising compiler and miss
-            // heartbeats.
-            options.add("-XX:TieredStopAtLevel=1");
-        }
+        options.addAll(isCrowded(neighbours(config, node).count()) ? WHEN_CROWDED : needs.options());
         return options;
+    }
+
+    /** Whether that many nodes would have half a core each or less on this machine. */
+    static boolean isCrowded(long nodes) {
+        return 2L * Runtime.getRuntime().availableProcessors() <= nodes;
     }
 
     private static Needs needs(Role role) {

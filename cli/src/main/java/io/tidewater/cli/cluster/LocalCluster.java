@@ -160,11 +160,23 @@ public final class LocalCluster {
         return count;
     }
 
+    /** The nodes that answer although {@link #down} cannot stop them, because {@code tidewater node} runs them. */
+    public List<NodeStatus> runByOthers() {
+        Set<String> ours = processes.running().keySet();
+        return ClusterStatus.collect(config).nodes().stream()
+                .filter(node -> node.up() && !ours.contains(node.name()))
+                .toList();
+    }
+
     public NodeStatus start(String name, boolean acceptDataLoss) {
         NodeSpec node = config.node(name);
         process(name).ifPresent(process -> {
             throw new UserError("%s is already running, as process %d.".formatted(name, process.pid()));
         });
+        if (new AdminClient(config).ask(node).join().up()) {
+            throw new UserError(
+                    "%s is already running on %s, started by `tidewater node`.".formatted(name, node.host()));
+        }
         Process process = processes.launch(config, node, acceptDataLoss);
         Instant started = Instant.now();
         while (true) {
@@ -203,7 +215,7 @@ public final class LocalCluster {
     }
 
     public Optional<ProcessHandle> process(String name) {
-        return Optional.ofNullable(processes.running().get(name));
+        return processes.find(name);
     }
 
     /** Like {@link ClusterStatus#collect}, with the process ids of nodes that run but do not answer. */

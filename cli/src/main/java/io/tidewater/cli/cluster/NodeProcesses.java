@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -26,6 +28,7 @@ final class NodeProcesses {
     private final Path configFile;
     private final Path logs;
     private final Function<NodeSpec, List<String>> launcher;
+    private final Map<String, ProcessHandle> lastSeen = new ConcurrentHashMap<>();
 
     NodeProcesses(Path configFile, Path logs, Function<NodeSpec, List<String>> launcher) {
         this.launcher = launcher;
@@ -36,14 +39,24 @@ final class NodeProcesses {
     /** The running nodes, by name. */
     Map<String, ProcessHandle> running() {
         Map<String, ProcessHandle> found = new HashMap<>();
-        ProcessHandle.allProcesses().forEach(process -> {
-            List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
-            int at = Collections.indexOfSubList(arguments, List.of("--config", configFile.toString()));
-            if (at >= 3 && arguments.subList(at - 3, at - 1).equals(List.of(Main.class.getName(), "node"))) {
-                found.put(arguments.get(at - 1), process);
-            }
-        });
+        ProcessHandle.allProcesses().forEach(process -> nodeOf(process).ifPresent(name -> found.put(name, process)));
+        lastSeen.putAll(found);
         return found;
+    }
+
+    /** Looks through all of the machine's processes only if the node is not where it was last seen. */
+    Optional<ProcessHandle> find(String name) {
+        return Optional.ofNullable(lastSeen.get(name))
+                .filter(process -> nodeOf(process).equals(Optional.of(name)))
+                .or(() -> Optional.ofNullable(running().get(name)));
+    }
+
+    private Optional<String> nodeOf(ProcessHandle process) {
+        List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
+        int at = Collections.indexOfSubList(arguments, List.of("--config", configFile.toString()));
+        return at >= 3 && arguments.subList(at - 3, at - 1).equals(List.of(Main.class.getName(), "node"))
+                ? Optional.of(arguments.get(at - 1))
+                : Optional.empty();
     }
 
     Process launch(ClusterConfig config, NodeSpec node, boolean acceptDataLoss) {

@@ -14,6 +14,10 @@ public final class DownCommand implements Runnable {
     public void run() {
         LocalCluster cluster = folder.open();
         System.out.printf("Stopped %d nodes. Their data stays in %s.%n", cluster.down(), cluster.dir());
+        cluster.runByOthers()
+                .forEach(node -> System.out.printf(
+                        "%s still runs, as process %d on %s. `tidewater node` started it, so stop it there.%n",
+                        node.name(), node.pid(), node.host()));
         if (PostgresMirror.isUsedBy(cluster.config())) {
             System.out.println(PostgresMirror.slotWarning(cluster.config()));
         }

@@ -1,5 +1,6 @@
 package io.tidewater.query.snapshot;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -28,13 +29,17 @@ import org.slf4j.LoggerFactory;
 /** The {@link Mirror} of a query node. {@link #start} gives its jobs threads; a simulation calls {@link #step} instead. */
 public final class MirrorFollower implements Mirror, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MirrorFollower.class);
-    private static final Duration METALOG_PERIOD = Duration.ofMillis(40);
+    /** With no read waiting, the logs are polled this many times less often. */
+    private static final int IDLE_SLOWDOWN = 8;
+
+    private static final Duration MAX_IDLE_PERIOD = Duration.ofMillis(500);
     private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(250);
 
     private final Environment environment;
     private final Follower follower;
     private final Reads reads;
+    private final Duration idlePeriod;
     private final Map<String, String> failures = new ConcurrentSkipListMap<>();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean closed;
@@ -43,6 +48,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         this.environment = environment;
         follower = new Follower(environment, store, mirror, options);
         reads = new Reads(follower, environment, options);
+        idlePeriod = Comparators.min(MAX_IDLE_PERIOD, options.checkInterval().multipliedBy(IDLE_SLOWDOWN));
     }
 
     /** Returns at once; {@link #report} tells when the logs are loaded. */
@@ -53,12 +59,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
 
     public MirrorFollower startThreads() {
         loop("follow the metalog", () -> {
-            follower.followMetalog(METALOG_PERIOD);
-            environment.sleep(METALOG_PERIOD);
+            follower.followMetalog(idlePeriod);
+            environment.sleep(idlePeriod);
         });
         loop("follow the version log", () -> {
             follower.followVersions();
-            environment.sleep(VERSIONS_PERIOD);
+            environment.sleep(Comparators.max(VERSIONS_PERIOD, idlePeriod));
         });
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
