@@ -5,10 +5,8 @@ import com.google.common.collect.Sets;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
-import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Change;
 import io.tidewater.source.commitlog.ChangeCodec;
-import io.tidewater.source.commitlog.Entry;
 import io.tidewater.source.commitlog.LogRecord;
 import io.tidewater.source.commitlog.LogState;
 import io.tidewater.source.commitlog.LogState.Head;
@@ -39,8 +37,6 @@ import java.util.function.Consumer;
 
 /** The leader's own log, as capture reads it. It follows the log with a {@link LogState} of its own. */
 final class LogChangeSource implements ChangeSource {
-    private static final int BYTES_PER_READ = 4 << 20;
-
     private final Reign reign;
     private final Replica replica;
     private final LogReader.RaftLog log;
@@ -49,7 +45,7 @@ final class LogChangeSource implements ChangeSource {
     /** The transactions that the sink has chunks of, each with the tables that its own DDL defined, by storage id. */
     private final Map<Long, Map<Integer, TableSchema>> open = new HashMap<>();
 
-    private LogReader reader;
+    private ReadAhead reader;
     private LogState state = LogState.INITIAL;
     private Catalog indexedCatalog = Catalog.EMPTY;
     private Map<Integer, TableSchema> tablesByStorage = Map.of();
@@ -70,7 +66,7 @@ final class LogChangeSource implements ChangeSource {
         this.bounds = bounds;
         this.onHistoryChecked = onHistoryChecked;
         replica = reign.replica();
-        reader = new LogReader(log, 0);
+        reader = new ReadAhead(new LogReader(log, 0));
     }
 
     @Override
@@ -89,7 +85,7 @@ final class LogChangeSource implements ChangeSource {
         ignored.addAll(backlog.floor().open().keySet());
         unfinished = Sets.difference(lastPublished.open().keySet(), ignored).immutableCopy();
         state = unfinished.isEmpty() ? lastPublished : backlog.floor();
-        reader = new LogReader(log, state.index());
+        reader = new ReadAhead(new LogReader(log, state.index()));
         open.clear();
         onHistoryChecked.accept(true);
         reign.published(resumedPosition);
@@ -146,23 +142,17 @@ final class LogChangeSource implements ChangeSource {
             Thread.currentThread().interrupt();
             throw new CancellationException("Capture was stopped");
         }
-        long stopAt = state.bytes() + BYTES_PER_READ;
-        while (state.bytes() < stopAt) {
-            Optional<LogReader.Indexed> next = reader.next();
-            if (next.isEmpty()) {
-                break;
-            }
-            pass(next.get().index(), next.get().entry(), sink);
-        }
+        reader.next().forEach(loaded -> pass(loaded, sink));
         return state.index() >= acknowledged;
     }
 
-    private void pass(long index, Entry entry, ChangeSink sink) {
+    private void pass(ReadAhead.Loaded loaded, ChangeSink sink) {
+        long index = loaded.index();
         indexTables(state.catalog());
         Outcomes outcomes = new Outcomes();
-        state = state.after(index, entry, outcomes);
+        state = state.after(index, loaded.entry(), outcomes);
         Iterator<Head> heads = outcomes.heads.iterator();
-        for (Block block : entry instanceof Entry.Batch batch ? batch.blocks() : List.<Block>of()) {
+        for (ReadAhead.OpenBlock block : loaded.blocks()) {
             if (block.records().stream().anyMatch(record -> isWanted(index, record))) {
                 block.forEach((record, changes) -> pass(index, record, changes, heads, sink));
             } else {

@@ -31,6 +31,9 @@ import java.util.stream.Stream;
  */
 public final class ChangeCompactor {
     private static final Duration BUSY_POLL = Duration.ofMillis(50);
+    /** Rounds that wait for an older one, or for query nodes, take little memory. */
+    private static final int ROUNDS_PER_TASK = 4;
+
     private static final long SMALLEST_SPAN_ROWS = 1000;
 
     /** A round that has started and is not published. Its weight is the heap that it may take. */
@@ -122,7 +125,7 @@ public final class ChangeCompactor {
                 .mapToLong(Round::weight)
                 .sum();
         return rounds.isEmpty()
-                || (rounds.size() < 2 * limits.parallelism() - 1 && merging + weight <= limits.mergeBytes());
+                || (rounds.size() < ROUNDS_PER_TASK * limits.parallelism() && merging + weight <= limits.mergeBytes());
     }
 
     private boolean publish() {

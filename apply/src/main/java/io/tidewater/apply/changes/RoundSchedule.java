@@ -5,6 +5,7 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
+import io.tidewater.objects.StoreException;
 import io.tidewater.table.metalog.Watermark;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * makes few and large files. One that is behind <em>hurries</em>: it starts a round for each slice of rows as it arrives,
  * and one for the rest when no more come.
  *
- * <p>It is behind when a full round is waiting, when commit times advance faster than this node's clock, or when the source
+ * <p>It is behind after an outage of the store, when a full round is waiting, when commit times advance faster than this node's clock, or when the source
  * has gone idle after a burst. No two clocks are compared, only their paces.
  */
 final class RoundSchedule {
@@ -49,7 +50,12 @@ final class RoundSchedule {
     }
 
     void poll() {
-        backlog.fill(this::arrived);
+        try {
+            backlog.fill(this::arrived);
+        } catch (StoreException e) {
+            hurry();
+            throw e;
+        }
         if (backlog.isFull() || (sourceIsIdle && backlog.rows() > limits.sliceRows() / BURSTS_IN_SLICE)) {
             hurry();
         }

@@ -52,7 +52,11 @@ public record Block(List<LogRecord> records, int[] lengths, Span compressed) {
 
     /** Passes each record with its changes. */
     public void forEach(BiConsumer<LogRecord, Span> action) {
-        byte[] plain = decompress();
+        forEach(decompress(), action);
+    }
+
+    /** The same, given what {@link #decompress} returned. */
+    public void forEach(byte[] plain, BiConsumer<LogRecord, Span> action) {
         int offset = 0;
         for (int i = 0; i < lengths.length; i++) {
             action.accept(records.get(i), new Span(plain, offset, lengths[i]));
@@ -60,7 +64,7 @@ public record Block(List<LogRecord> records, int[] lengths, Span compressed) {
         }
     }
 
-    private byte[] decompress() {
+    public byte[] decompress() {
         byte[] plain = new byte[(int) plainBytes()];
         try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
             int length = decompressor.decompressByteArray(
