@@ -1,5 +1,8 @@
 package io.tidewater.base;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.net.HttpHeaders;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -7,8 +10,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -28,6 +33,18 @@ public final class AdminClient {
         this.config = config;
     }
 
+    /** What the pages ask of {@link ClusterConfig#OWNER}, wherever they are encrypted. It opens nothing else. */
+    public static Optional<String> password(ClusterConfig config) {
+        return ClusterTls.isRequired(config) ? Optional.of(config.derivedSecret("status pages")) : Optional.empty();
+    }
+
+    /** The header that carries the {@link #password}. */
+    public static Optional<String> authorization(ClusterConfig config) {
+        return password(config)
+                .map(password -> "Basic "
+                        + Base64.getEncoder().encodeToString((ClusterConfig.OWNER + ":" + password).getBytes(UTF_8)));
+    }
+
     public ClusterStatus status() {
         List<CompletableFuture<NodeStatus>> replies =
                 config.nodes().stream().map(this::ask).toList();
@@ -35,10 +52,10 @@ public final class AdminClient {
     }
 
     public CompletableFuture<NodeStatus> ask(NodeSpec node) {
-        HttpRequest request = HttpRequest.newBuilder(uri(node).resolve(REPORT_PATH))
-                .timeout(PATIENCE)
-                .build();
-        return http().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(uri(node).resolve(REPORT_PATH)).timeout(PATIENCE);
+        authorization(config).ifPresent(value -> request.header(HttpHeaders.AUTHORIZATION, value));
+        return http().sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
                 .thenApply(reply -> reply.headers()
                                 .allValues(CLUSTER_HEADER)
                                 .contains(config.id().toString())

@@ -1,5 +1,8 @@
 package io.tidewater.base;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +48,13 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
             throw new UserError("The cluster's file has no " + secret.key() + ".");
         }
         return value;
+    }
+
+    /** A secret for one purpose, which reveals neither the cluster's key nor the secret of another purpose. */
+    public String derivedSecret(String purpose) {
+        return Hashing.hmacSha256(secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
+                .hashString(purpose, UTF_8)
+                .toString();
     }
 
     public List<NodeSpec> nodes(Role role) {

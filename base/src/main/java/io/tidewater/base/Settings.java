@@ -32,6 +32,11 @@ public final class Settings {
             "source.exclude_columns",
             "",
             "PostgreSQL: columns to leave out, as a list such as `users.password,*.secret_*`.");
+    public static final Setting<String> SOURCE_STORAGE = choice(
+            "source.storage",
+            "How the built-in source stores rows. `dense` takes about 40% less disk than `fast`, and more processor time.",
+            "fast",
+            "dense");
     public static final Setting<String> SOURCE_GUARD = choice(
             "source.guard",
             "PostgreSQL: `on` makes it refuse writes to mirrored tables past `source.max_backlog`.",

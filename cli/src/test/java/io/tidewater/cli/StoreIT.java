@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +52,30 @@ class StoreIT {
                             .succeeded()
                             .out())
                     .isEqualTo("2\n");
+            onlyHealthIsOpenToStrangers(cluster, authority);
         }
+    }
+
+    private static void onlyHealthIsOpenToStrangers(TestCluster cluster, Path authority) {
+        String password = cluster.addresses().variables().get("TIDEWATER_STATUS_PASSWORD");
+        BiFunction<String, String, String> status = (path, login) -> cluster.client(
+                        "curl",
+                        "-s",
+                        "-o",
+                        "/dev/null",
+                        "-w",
+                        "%{http_code}",
+                        "--cacert",
+                        authority.toString(),
+                        "-u",
+                        login,
+                        cluster.addresses().statusPage().resolve(path).toString())
+                .succeeded()
+                .out();
+        for (String path : List.of("/", "/status", "/report", "/tables", "/metrics")) {
+            assertThat(status.apply(path, "tidewater:wrong")).as(path).isEqualTo("401");
+            assertThat(status.apply(path, "tidewater:" + password)).as(path).isEqualTo("200");
+        }
+        assertThat(status.apply("/health", ":")).isEqualTo("200");
     }
 }

@@ -150,7 +150,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             client.putObject(
                     request -> request.bucket(location.bucket())
                             .key(location.prefix() + key)
-                            .ifNoneMatch("*"),
+                            .ifNoneMatch("*")
+                            // The built-in store then reports progress, so that a slow upload is not taken for a lost
+                            // one.
+                            .overrideConfiguration(extra -> extra.putHeader("Prefer", "processing")),
                     RequestBody.fromContentProvider(
                             () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
         } catch (S3Exception e) {

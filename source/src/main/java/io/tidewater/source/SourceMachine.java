@@ -32,6 +32,7 @@ final class SourceMachine implements StateMachine, AutoCloseable {
     private static final byte[] NO_RESULT = {};
 
     private final Path working;
+    private final boolean dense;
     private final long retentionStepBytes;
     private final HistoryCheck history;
     private final Listener listener;
@@ -39,8 +40,9 @@ final class SourceMachine implements StateMachine, AutoCloseable {
     private volatile @Nullable Replica replica;
     private boolean suspectRows;
 
-    SourceMachine(Path working, long retentionStepBytes, HistoryCheck history, Listener listener) {
+    SourceMachine(Path working, boolean dense, long retentionStepBytes, HistoryCheck history, Listener listener) {
         this.working = working;
+        this.dense = dense;
         this.retentionStepBytes = retentionStepBytes;
         this.history = history;
         this.listener = listener;
@@ -57,7 +59,7 @@ final class SourceMachine implements StateMachine, AutoCloseable {
         fragments = new Fragments();
         history.forget();
         try {
-            Replica restored = ReplicaFiles.open(snapshot, working, retentionStepBytes, suspectRows);
+            Replica restored = ReplicaFiles.open(snapshot, working, dense, retentionStepBytes, suspectRows);
             suspectRows = false;
             replica = restored;
             return restored.state().index();

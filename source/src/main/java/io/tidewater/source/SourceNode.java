@@ -68,7 +68,11 @@ public final class SourceNode implements Node {
         bounds = new Bounds(maxBacklog, context.get(Settings.SOURCE_MAX_PENDING_ROWS));
         shared = new Term.Shared(context, store, bounds, history, this::readLog);
         machine = new SourceMachine(
-                directory.resolve("rows"), Math.min(maxBacklog / 1024, 8 * MIB), history, new Events());
+                directory.resolve("rows"),
+                context.get(Settings.SOURCE_STORAGE).equals("dense"),
+                Math.min(maxBacklog / 1024, 8 * MIB),
+                history,
+                new Events());
     }
 
     public static Node start(NodeContext context, ObjectStore store) {

@@ -1,8 +1,5 @@
 package io.tidewater.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
@@ -76,7 +73,7 @@ public final class StoreNode implements Node {
         ExecutorService diskThreads = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("disk-", 0).factory());
         resources.register(diskThreads::close);
-        String token = peerToken(config);
+        String token = "Bearer " + config.derivedSecret("store bytes");
         SSLContext tls = ClusterTls.ifRequired(context);
         HttpClient client = stopLater(Http.client(tls));
         this.peers = new Peers(client, ClusterTls.scheme(config), token);
@@ -115,12 +112,6 @@ public final class StoreNode implements Node {
                         config.secret(Secret.STORE_READER_ACCESS_KEY),
                         new Signatures.Credential(config.secret(Secret.STORE_READER_SECRET_KEY), false)),
                 context.environment()::now);
-    }
-
-    private static String peerToken(ClusterConfig config) {
-        return "Bearer "
-                + Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
-                        .hashString("store bytes", UTF_8);
     }
 
     private <T extends LifeCycle> T stopLater(T component) {

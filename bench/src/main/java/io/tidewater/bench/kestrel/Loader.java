@@ -18,6 +18,8 @@ import org.postgresql.copy.CopyIn;
 public final class Loader {
     private static final int SHIPMENTS_PER_TRANSACTION = 1000;
     private static final int MAX_ATTEMPTS = 100;
+    /** Loaders mostly wait for the source, which may be on another machine. */
+    private static final int LOADERS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 10);
 
     private Loader() {}
 
@@ -29,10 +31,7 @@ public final class Loader {
                 Sql.run(source, table);
             }
             var next = new AtomicInteger();
-            Threads loaders = Threads.start(
-                    "loader",
-                    Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 2, 10),
-                    _ -> loadShipments(cluster, facts, next));
+            Threads loaders = Threads.start("loader", LOADERS, _ -> loadShipments(cluster, facts, next));
             while (!loaders.awaitDone(Duration.ofSeconds(5))) {
                 System.out.printf(
                         "Loading: %,.0f of %,d rows%n", next.get() * Workload.ROWS_PER_SHIPMENT, workload.startRows());

@@ -39,6 +39,7 @@ public record Addresses(ClusterConfig config) {
                                 firstQueryNode().host(),
                                 firstQueryNode().extraPort()));
         variables.put("TIDEWATER_CATALOG_TOKEN", config.secret(Secret.CATALOG_TOKEN));
+        AdminClient.password(config).ifPresent(password -> variables.put("TIDEWATER_STATUS_PASSWORD", password));
         variables.put("TIDEWATER_BUCKET", store.bucket());
         store.endpoints().stream()
                 .findFirst()

@@ -2,7 +2,9 @@ package io.tidewater.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.io.Resources;
+import com.google.common.net.HttpHeaders;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.AdminClient;
@@ -14,6 +16,8 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.security.MessageDigest;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -52,21 +56,11 @@ final class AdminServer {
 
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
-            Reply reply = switch (exchange.getRequestURI().getPath()) {
-                case AdminClient.REPORT_PATH -> Reply.ok(JSON, Json.bytes(report.get()));
-                case "/health" -> health(report.get());
-                case "/metrics" -> Reply.ok(TEXT, metrics(report.get()).getBytes(UTF_8));
-                case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
-                case "/tables" -> Reply.ok(JSON, Json.bytes(tables.read()));
-                case "/" -> resource("status.html", "text/html; charset=utf-8");
-                case "/status.css" -> resource("status.css", "text/css; charset=utf-8");
-                case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
-                default ->
-                    new Reply(
-                            HttpURLConnection.HTTP_NOT_FOUND,
-                            TEXT,
-                            "Try /, /status, /health or /metrics.\n".getBytes(UTF_8));
-            };
+            String path = exchange.getRequestURI().getPath();
+            Reply reply = isAuthorized(exchange) ? page(path) : pageForStrangers(path);
+            if (reply.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+                exchange.getResponseHeaders().set(HttpHeaders.WWW_AUTHENTICATE, "Basic realm=\"Tidewater\"");
+            }
             exchange.getResponseHeaders().set("Content-Type", reply.contentType());
             exchange.getResponseHeaders()
                     .set(AdminClient.CLUSTER_HEADER, config.id().toString());
@@ -75,9 +69,47 @@ final class AdminServer {
         }
     }
 
-    private static Reply health(NodeReport report) {
+    private boolean isAuthorized(HttpExchange exchange) {
+        String offered = Strings.nullToEmpty(exchange.getRequestHeaders().getFirst(HttpHeaders.AUTHORIZATION));
+        return AdminClient.authorization(config)
+                .map(wanted -> MessageDigest.isEqual(wanted.getBytes(UTF_8), offered.getBytes(UTF_8)))
+                .orElse(true);
+    }
+
+    private Reply page(String path) throws IOException {
+        return switch (path) {
+            case AdminClient.REPORT_PATH -> Reply.ok(JSON, Json.bytes(report.get()));
+            case "/health" -> health(report.get(), true);
+            case "/metrics" -> Reply.ok(TEXT, metrics(report.get()).getBytes(UTF_8));
+            case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
+            case "/tables" -> Reply.ok(JSON, Json.bytes(tables.read()));
+            case "/" -> resource("status.html", "text/html; charset=utf-8");
+            case "/status.css" -> resource("status.css", "text/css; charset=utf-8");
+            case "/status.js" -> resource("status.js", "text/javascript; charset=utf-8");
+            default ->
+                new Reply(
+                        HttpURLConnection.HTTP_NOT_FOUND,
+                        TEXT,
+                        "Try /, /status, /health or /metrics.\n".getBytes(UTF_8));
+        };
+    }
+
+    /** Supervisors and load balancers may learn whether the node serves. Its problems name hosts and tables. */
+    private Reply pageForStrangers(String path) {
+        return path.equals("/health")
+                ? health(report.get(), false)
+                : new Reply(
+                        HttpURLConnection.HTTP_UNAUTHORIZED,
+                        TEXT,
+                        "Log in as %s, with the TIDEWATER_STATUS_PASSWORD that `tidewater env` prints.\n"
+                                .formatted(ClusterConfig.OWNER)
+                                .getBytes(UTF_8));
+    }
+
+    private static Reply health(NodeReport report, boolean withProblems) {
+        List<String> problems = withProblems ? report.problems() : List.of();
         String body = (report.serving() ? "serving\n" : "not serving\n")
-                + report.problems().stream().map(problem -> problem + "\n").collect(Collectors.joining());
+                + problems.stream().map(problem -> problem + "\n").collect(Collectors.joining());
         return new Reply(
                 report.serving() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
                 TEXT,

@@ -33,7 +33,8 @@ public final class ReplicaFiles {
     }
 
     /** Replaces the working directory with the snapshot's rows, or with none. */
-    public static Replica open(@Nullable Path snapshot, Path working, long retentionStepBytes, boolean verifyRows)
+    public static Replica open(
+            @Nullable Path snapshot, Path working, boolean dense, long retentionStepBytes, boolean verifyRows)
             throws IOException {
         if (Files.exists(working)) {
             MoreFiles.deleteRecursively(working, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -44,7 +45,7 @@ public final class ReplicaFiles {
             floor = readFloor(snapshot.resolve(FLOOR_FILE));
             linkRows(snapshot, working);
         }
-        RowStore store = new RowStore(working);
+        RowStore store = new RowStore(working, dense);
         try {
             if (store.appliedIndex() < floor.index()) {
                 throw new CorruptDataException("The source's snapshot lacks its rows");

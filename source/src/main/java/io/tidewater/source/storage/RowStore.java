@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
@@ -52,10 +53,11 @@ public final class RowStore implements AutoCloseable {
     private final RocksDB db;
     private volatile @Nullable StorageException damage;
 
-    public RowStore(Path directory) {
+    /** @param dense trades processor time for disk. Either kind reads the files of the other. */
+    public RowStore(Path directory, boolean dense) {
         writeOptions = owned(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
         try {
-            db = RocksDB.open(options(), directory.toString());
+            db = RocksDB.open(dense ? dense(options()) : options(), directory.toString());
         } catch (RocksDBException e) {
             resources.forEach(RocksObject::close);
             throw new StorageException(e);
@@ -101,6 +103,20 @@ public final class RowStore implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
                 .setMaxLogFileSize(8 * MIB)
                 .setKeepLogFileNum(2);
+    }
+
+    /**
+     * All levels below the first are compressed alike, so that files of rising keys move down without being rewritten.
+     * The bottom level's filters would outgrow the cache, so it has none.
+     */
+    private Options dense(Options options) {
+        return options.setTableFormatConfig(
+                        ((BlockBasedTableConfig) options.tableFormatConfig()).setBlockSize(16 << 10))
+                .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompressionOptions(owned(new CompressionOptions()).setMaxDictBytes(256 << 10))
+                .setTargetFileSizeBase(64 * MIB)
+                .setMaxSubcompactions(4)
+                .setOptimizeFiltersForHits(true);
     }
 
     /** Deleting a compaction's inputs at once keeps some disks busy for longer than a commit may take. */

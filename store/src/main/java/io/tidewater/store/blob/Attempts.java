@@ -8,24 +8,31 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
-/** One request tried on several nodes in order of preference, moving on from those that fail or are slow. */
+/** One request tried on several nodes in order of preference, moving on from those that fail or stall. */
 final class Attempts<T> {
     private record Attempt<T>(String node, CompletableFuture<T> reply) {}
 
+    interface Request<T> {
+        /** @param advanced may be run, on any thread, whenever the node shows that it is getting on */
+        CompletableFuture<T> send(String node, Runnable advanced);
+    }
+
     private final Deque<String> untried;
-    private final Function<String, CompletableFuture<T>> request;
+    private final Request<T> request;
     private final List<CompletableFuture<T>> started = new ArrayList<>();
     private final BlockingQueue<Attempt<T>> finished = new LinkedBlockingQueue<>();
     private final Map<String, T> successes = new LinkedHashMap<>();
+    private final Set<String> advancing = ConcurrentHashMap.newKeySet();
     private final List<String> failures = new ArrayList<>();
 
-    Attempts(List<String> nodes, Function<String, CompletableFuture<T>> request) {
+    Attempts(List<String> nodes, Request<T> request) {
         this.untried = new ArrayDeque<>(nodes);
         this.request = request;
     }
@@ -34,17 +41,32 @@ final class Attempts<T> {
     void startNext() {
         String node = untried.poll();
         if (node != null) {
-            CompletableFuture<T> reply = request.apply(node);
+            CompletableFuture<T> reply = request.send(node, () -> advancing.add(node));
             started.add(reply);
             var _ = reply.whenComplete((_, _) -> finished.add(new Attempt<>(node, reply)));
         }
     }
 
-    /** Waits for so many successes, asking one more node after each failure and each spell of {@code patience}. */
-    boolean await(int wanted, Duration patience) throws InterruptedIOException {
+    /**
+     * Waits for so many successes. It asks one more node after each failure, and after each spell of {@code patience} in
+     * which too few advanced. Where all are merely busy, that would add to their load.
+     */
+    boolean await(int wanted, Duration patience, Runnable onAdvance) throws InterruptedIOException {
         while (successes.size() < wanted && successes.size() + running() + untried.size() >= wanted) {
-            if (successes.size() + running() < wanted || !collect(patience.toNanos())) {
+            if (successes.size() + running() < wanted) {
                 startNext();
+                continue;
+            }
+            int succeeded = successes.size();
+            boolean ended = collect(patience.toNanos());
+            if (successes.size() > succeeded || !advancing.isEmpty()) {
+                onAdvance.run();
+            }
+            if (!ended) {
+                if (successes.size() + advancing.size() < wanted) {
+                    startNext();
+                }
+                advancing.clear();
             }
         }
         return successes.size() >= wanted;
@@ -86,6 +108,7 @@ final class Attempts<T> {
         if (attempt == null) {
             return false;
         }
+        advancing.remove(attempt.node());
         if (attempt.reply().isCompletedExceptionally()) {
             failures.add(String.valueOf(attempt.reply().exceptionNow().getMessage()));
         } else {

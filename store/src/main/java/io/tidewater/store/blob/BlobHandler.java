@@ -57,7 +57,7 @@ public final class BlobHandler extends Handler.Abstract {
         HttpFields headers = request.getHeaders();
         var blob = new Blob(BlobId.parse(request.getHttpURI().getPath().substring(1)), headers.getLongField(SIZE));
         switch (request.getMethod()) {
-            case "PUT" -> disk.receive(blob, HttpBytes.source(request));
+            case "PUT" -> disk.receive(blob, new Progress(request, response).of(HttpBytes.source(request)));
             case "GET" -> send(blob, headers.getLongField(FROM), headers.getLongField(TO), response);
             case "POST" -> check(blob);
             case "DELETE" -> disk.delete(blob.id());

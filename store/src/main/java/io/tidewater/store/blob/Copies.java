@@ -43,13 +43,13 @@ public final class Copies {
      * Returns the nodes that have synced the bytes. They pass through a local file, which bounds memory and lets each
      * node take them at its own pace.
      */
-    public List<String> write(BlobId id, long size, ByteSource bytes) throws IOException {
+    public List<String> write(BlobId id, long size, ByteSource bytes, Progress progress) throws IOException {
         Disk.Draft draft = disk.draft(id, size, bytes);
         List<String> nodes = wellFirst(peers.membership().ranking(id));
-        var attempts = new Attempts<>(nodes, node -> store(node, draft));
+        var attempts = new Attempts<>(nodes, (node, advanced) -> store(node, draft, advanced));
         try {
             nodes.stream().limit(Membership.COPIES).filter(peers::looksWell).forEach(_ -> attempts.startNext());
-            if (!attempts.await(requiredCopies, WRITE_PATIENCE)) {
+            if (!attempts.await(requiredCopies, WRITE_PATIENCE, progress::advance)) {
                 throw new IOException("Cannot store %d copies: %s".formatted(requiredCopies, attempts.failures()));
             }
             attempts.linger(LAST_COPY_GRACE);
@@ -59,9 +59,9 @@ public final class Copies {
         }
     }
 
-    private CompletableFuture<Void> store(String node, Disk.Draft draft) {
+    private CompletableFuture<Void> store(String node, Disk.Draft draft, Runnable advanced) {
         if (!node.equals(self)) {
-            return peers.store(node, draft.blob(), draft.file());
+            return peers.store(node, draft.blob(), draft.file(), advanced);
         }
         var kept = new CompletableFuture<Void>();
         diskThreads.execute(() -> {
@@ -130,8 +130,8 @@ public final class Copies {
         List<String> holders = new ArrayList<>(object.holders());
         holders.remove(self);
         Collections.shuffle(holders);
-        var attempts = new Attempts<>(wellFirst(holders), node -> peers.read(node, Blob.of(object), from, to));
-        if (!attempts.await(1, READ_PATIENCE)) {
+        var attempts = new Attempts<>(wellFirst(holders), (node, _) -> peers.read(node, Blob.of(object), from, to));
+        if (!attempts.await(1, READ_PATIENCE, () -> {})) {
             throw new IOException("No copy of %s can be read: %s".formatted(object.key(), attempts.failures()));
         }
         return attempts.successes().values().iterator().next();

@@ -18,7 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.PathRequestContent;
+import org.eclipse.jetty.client.ProcessingProtocolHandler;
 import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
@@ -47,6 +49,14 @@ public final class Peers {
         this.http = http;
         this.scheme = scheme;
         this.token = token;
+        http.getProtocolHandlers().put(new ProcessingProtocolHandler() {
+            @Override
+            protected void onProcessing(Request request, HttpFields headers) {
+                if (request.getAttributes().get(Progress.PROCESSING) instanceof Runnable listener) {
+                    listener.run();
+                }
+            }
+        });
     }
 
     public Membership membership() {
@@ -65,11 +75,21 @@ public final class Peers {
     }
 
     /** Completes when the node has checked and synced the file. */
-    CompletableFuture<Void> store(String node, Blob blob, Path file) {
+    CompletableFuture<Void> store(String node, Blob blob, Path file, Runnable advanced) {
         try {
             var buffers = new ByteBufferPool.Sized(http.getByteBufferPool(), true, SEND_BUFFER_BYTES);
             var body = new PathRequestContent("application/octet-stream", file, buffers);
-            return call(node, HttpMethod.PUT, blob, request -> request.body(body));
+            Runnable listener = () -> {
+                health(node).progressAt = System.nanoTime();
+                advanced.run();
+            };
+            return call(
+                    node,
+                    HttpMethod.PUT,
+                    blob,
+                    request -> request.body(body)
+                            .headers(headers -> headers.put(Progress.PREFER, Progress.PROCESSING))
+                            .attribute(Progress.PROCESSING, listener));
         } catch (UncheckedIOException e) {
             return CompletableFuture.failedFuture(e);
         }

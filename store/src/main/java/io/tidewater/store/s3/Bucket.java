@@ -5,6 +5,7 @@ import io.tidewater.store.blob.ByteSink;
 import io.tidewater.store.blob.ByteSource;
 import io.tidewater.store.blob.Copies;
 import io.tidewater.store.blob.Peers;
+import io.tidewater.store.blob.Progress;
 import io.tidewater.store.namespace.BlobId;
 import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.NamespaceClient;
@@ -32,9 +33,10 @@ public record Bucket(String name, NamespaceClient namespace, Copies copies, Peer
     }
 
     /** Syncs the bytes on enough nodes. Nobody sees them before {@link #publish}. */
-    StoredObject upload(String key, long size, ByteSource bytes, Supplier<String> md5) throws IOException {
+    StoredObject upload(String key, long size, ByteSource bytes, Supplier<String> md5, Progress progress)
+            throws IOException {
         var blob = new BlobId(environment.newId(), peers.membership().generation());
-        List<String> holders = copies.write(blob, size, bytes);
+        List<String> holders = copies.write(blob, size, bytes, progress);
         return new StoredObject(key, blob, size, md5.get(), environment.now().toEpochMilli(), holders, 0);
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.store.s3;
 
 import io.tidewater.store.blob.ByteSink;
 import io.tidewater.store.blob.HttpBytes;
+import io.tidewater.store.blob.Progress;
 import io.tidewater.store.namespace.StoredObject;
 import io.tidewater.store.s3.S3Error.Code;
 import io.tidewater.store.s3.Weather.Fault;
@@ -162,7 +163,8 @@ final class S3Call {
         if (!condition.isEmpty() && !condition.equals("*")) {
             throw unsupported();
         }
-        var payload = new Payload(request, signed, HttpBytes.source(http));
+        var progress = new Progress(http, response);
+        var payload = new Payload(request, signed, progress.of(HttpBytes.source(http)));
         StoredObject upload = bucket.upload(
                 request.key(),
                 payload.size(),
@@ -173,7 +175,8 @@ final class S3Call {
                     }
                     sink.write(piece);
                 }),
-                payload::md5);
+                payload::md5,
+                progress);
         injectLateness();
         if (!bucket.publish(upload, !condition.isEmpty())) {
             throw Code.PreconditionFailed.because("The key exists.");
