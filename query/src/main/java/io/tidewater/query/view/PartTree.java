@@ -1,30 +1,41 @@
 package io.tidewater.query.view;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
  * Parts under a tree of merged statistics, so that a selective query does not look at every file of a large table.
- * Neighbours in the list should have similar values. A node's statistics are merged when first asked for.
+ * Neighbours in the list should have similar values. A node's statistics are merged when first asked for, and the next
+ * version's node over the same files inherits them.
  */
 public final class PartTree implements Statistics {
-    public static final PartTree EMPTY = of(List.of());
+    public static final PartTree EMPTY = new PartTree(List.of(), Map.of());
     private static final int FAN_OUT = 32;
 
+    /** The statistics of some files, whatever their deletes. It is equal only to itself. */
+    private static final class Merged {
+        final Map<Column, ColumnStats> byColumn = new ConcurrentHashMap<>();
+    }
+
     private final List<? extends Statistics> children;
-    private final Map<Column, ColumnStats> merged = new ConcurrentHashMap<>();
+    private final Merged merged;
     private final long fileCount;
     private final long rowCount;
     private final long recency;
 
-    private PartTree(List<? extends Statistics> children) {
+    private PartTree(List<? extends Statistics> children, Map<List<Object>, Merged> inherited) {
         this.children = children;
+        merged = Objects.requireNonNullElseGet(inherited.get(contents()), Merged::new);
         fileCount = children.stream()
                 .mapToLong(child -> child instanceof PartTree tree ? tree.fileCount : 1)
                 .sum();
@@ -34,12 +45,49 @@ public final class PartTree implements Statistics {
         recency = children.stream().mapToLong(Statistics::recency).max().orElse(0);
     }
 
-    public static PartTree of(List<Part> parts) {
+    /** The tree of another version of the same table or feed. */
+    PartTree next(List<Part> parts) {
+        Map<List<Object>, Merged> inherited = new HashMap<>();
+        bequeath(inherited);
         List<? extends Statistics> level = parts;
         while (level.size() > FAN_OUT) {
-            level = Lists.partition(level, FAN_OUT).stream().map(PartTree::new).toList();
+            List<PartTree> above = new ArrayList<>();
+            for (int start = 0, end = 1; end <= level.size(); end++) {
+                // The files choose where a node ends, so that one more or less leaves the other nodes as they were.
+                if (end == level.size()
+                        || end - start == 4 * FAN_OUT
+                        || (end - start > 1 && hash(level.get(end - 1)) % FAN_OUT == 0)) {
+                    above.add(new PartTree(List.copyOf(level.subList(start, end)), inherited));
+                    start = end;
+                }
+            }
+            level = above;
         }
-        return new PartTree(level);
+        return new PartTree(level, inherited);
+    }
+
+    private void bequeath(Map<List<Object>, Merged> heirlooms) {
+        heirlooms.put(contents(), merged);
+        for (Statistics child : children) {
+            if (child instanceof PartTree tree) {
+                tree.bequeath(heirlooms);
+            }
+        }
+    }
+
+    private List<Object> contents() {
+        return Lists.transform(children, child -> child instanceof PartTree tree ? tree.merged : ((Part) child).file());
+    }
+
+    /** Each level uses other bits of its last file's hash. */
+    private static int hash(Statistics node) {
+        if (node instanceof PartTree tree) {
+            return hash(tree.children.getLast()) / FAN_OUT;
+        }
+        DataFile file = ((Part) node).file().description();
+        return Hashing.murmur3_32_fixed()
+                .hashLong(file.object().hashCode() + 31 * file.offset())
+                .asInt();
     }
 
     long fileCount() {
@@ -81,7 +129,7 @@ public final class PartTree implements Statistics {
 
     @Override
     public ColumnStats stats(Column column) {
-        return merged.computeIfAbsent(
+        return merged.byColumn.computeIfAbsent(
                 column,
                 _ -> children.stream()
                         .map(child -> child.stats(column))

@@ -56,10 +56,11 @@ public final class TableCache {
                     return earlier.parts;
                 }
             }
+            PartTree previous = made.isEmpty() ? PartTree.EMPTY : made.getLast().parts;
             if (made.size() == KEPT) {
                 made.removeFirst();
             }
-            made.add(new Made(source, PartTree.of(maker.get())));
+            made.add(new Made(source, previous.next(maker.get())));
             return made.getLast().parts;
         }
 
