@@ -39,7 +39,7 @@ require_jdk() {
 }
 
 require_maven() {
-  PATH=$PATH:$tools/maven/bin
+  export PATH=$PATH:$tools/maven/bin
   command -v mvn >/dev/null && return
   echo "Installing Maven…" >&2
   conda_install maven maven || apt_install maven || {
