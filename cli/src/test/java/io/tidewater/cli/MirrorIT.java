@@ -215,6 +215,9 @@ class MirrorIT {
                                         .getFirst()
                                         .port())),
                 "is taken");
+        assertOneLine(
+                new TestCluster(other).run("up --store s3://lake --set store.endpoint=127.0.0.1:9000"),
+                "must look like https://host:9000");
         assertOneLine(new TestCluster(other).run("status"), "There is no cluster file");
         assertOneLine(cluster.run("start", "store-9"), "There is no node 'store-9'");
         assertOneLine(cluster.run("start", "store-1"), "already running");

@@ -4,15 +4,23 @@ import static io.tidewater.cli.TestCluster.rows;
 import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.cli.cluster.ClusterPlan;
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.log.Entry;
+import io.tidewater.objects.CreateResult;
+import io.tidewater.objects.ObjectInfo;
+import io.tidewater.objects.S3ObjectStore;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +64,35 @@ class StoredReleaseIT {
             assertThat(rows(applied, ITEMS)).containsExactly("1|a|1.50|3", "1|c|12.50|3");
             cluster.run("verify").succeeded();
         }
+    }
+
+    @Test
+    void aNewerFormatIsRefusedInOneLine(@TempDir Path dir) {
+        try (TestCluster cluster = TestCluster.small(dir);
+                S3ObjectStore store = S3ObjectStore.open(cluster.local().config())) {
+            List.of("source-1", "apply-1", "query-1").forEach(cluster.local()::kill);
+            for (ObjectInfo entry : store.list("metalog/", "", Integer.MAX_VALUE)) {
+                byte[] newer = inNextFormat(store.get(entry.key()).orElseThrow());
+                store.delete(entry.key());
+                assertThat(store.create(entry.key(), newer)).isInstanceOf(CreateResult.Created.class);
+            }
+
+            TestCluster.Output output = cluster.run("up");
+
+            assertThat(output.exitCode()).isOne();
+            assertThat(output.err().lines().filter(line -> !line.startsWith("Waiting.")))
+                    .singleElement()
+                    .asString()
+                    .endsWith("Upgrade Tidewater.");
+        }
+    }
+
+    /** The version follows the magic number, and the checksum comes last. */
+    private static byte[] inNextFormat(byte[] entry) {
+        int end = entry.length - Integer.BYTES;
+        ByteBuffer fields = ByteBuffer.wrap(entry).putInt(Integer.BYTES, Entry.FORMAT_VERSION + 1);
+        return fields.putInt(end, Hashing.crc32c().hashBytes(entry, 0, end).asInt())
+                .array();
     }
 
     private static void moveToFreePorts(LocalCluster stored, Path scratch) {

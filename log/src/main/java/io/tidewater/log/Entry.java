@@ -19,6 +19,9 @@ public record Entry(long slot, UUID id, UUID predecessor, long epoch, UUID mirro
     /** The version of everything that a mirror stores. */
     public static final int FORMAT_VERSION = 1;
 
+    /** Ends the message about a newer format, which no retry mends. */
+    public static final String UPGRADE_ADVICE = "Upgrade Tidewater.";
+
     public static final UUID NO_PREDECESSOR = new UUID(0, 0);
 
     private static final int MAGIC = 0x54574C47; // "TWLG"
@@ -46,8 +49,8 @@ public record Entry(long slot, UUID id, UUID predecessor, long epoch, UUID mirro
         }
         int format = in.getInt();
         if (format != FORMAT_VERSION) {
-            throw new UserError("%s is stored in format %d, and this release reads format %d. Upgrade Tidewater."
-                    .formatted(key, format, FORMAT_VERSION));
+            throw new UserError("%s is stored in format %d, and this release reads format %d. %s"
+                    .formatted(key, format, FORMAT_VERSION, UPGRADE_ADVICE));
         }
         long slot = in.getLong();
         long epoch = in.getLong();

@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
  */
 public record S3Location(List<URI> endpoints, String region, String bucket, String prefix) {
     private static final Pattern URL = Pattern.compile("s3://([a-zA-Z0-9._-]+)(?:/+(.*?)/*)?");
+    private static final Pattern ENDPOINT =
+            Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?(/[\\w./~-]*)?");
 
     public static S3Location of(ClusterConfig config) {
         String endpoint = config.get(Settings.STORE_ENDPOINT);
@@ -26,7 +28,7 @@ public record S3Location(List<URI> endpoints, String region, String bucket, Stri
                 ? config.nodes(Role.STORE).stream()
                         .map(node -> URI.create(ClusterTls.scheme(config) + "://" + node.address()))
                         .toList()
-                : List.of(URI.create(endpoint));
+                : List.of(outside(endpoint));
         return parse(config.get(Settings.STORE_URL), endpoints, config.get(Settings.STORE_REGION));
     }
 
@@ -37,6 +39,15 @@ public record S3Location(List<URI> endpoints, String region, String bucket, Stri
         }
         String path = Objects.requireNonNullElse(parts.group(2), "");
         return new S3Location(endpoints, region, parts.group(1), path.isEmpty() ? "" : path + "/");
+    }
+
+    private static URI outside(String endpoint) {
+        if (!ENDPOINT.matcher(endpoint).matches()) {
+            throw new UserError(
+                    "The S3 service's address (AWS_ENDPOINT_URL or store.endpoint) must look like https://host:9000, not '%s'."
+                            .formatted(endpoint));
+        }
+        return URI.create(endpoint);
     }
 
     /** The name under which other engines find one of the mirror's objects. */

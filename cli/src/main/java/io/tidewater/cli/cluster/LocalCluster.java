@@ -11,6 +11,7 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.UserError;
 import io.tidewater.chaos.fault.Shell;
+import io.tidewater.log.Entry;
 import io.tidewater.objects.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,6 +134,7 @@ public final class LocalCluster {
                 !allServe(status);
                 status = ClusterStatus.collect(config)) {
             launched.forEach(this::requireAlive);
+            requireKnownFormat(status);
             Instant now = Instant.now();
             if (!status.problems().equals(problems)) {
                 problems = status.problems();
@@ -241,6 +243,14 @@ public final class LocalCluster {
     private void requireAlive(NodeSpec node, Process process) {
         if (!process.isAlive()) {
             throw processes.failure(node);
+        }
+    }
+
+    private static void requireKnownFormat(ClusterStatus status) {
+        for (String problem : status.problems()) {
+            if (problem.endsWith(Entry.UPGRADE_ADVICE)) {
+                throw new UserError(problem);
+            }
         }
     }
 
