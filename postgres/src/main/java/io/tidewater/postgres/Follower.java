@@ -53,6 +53,7 @@ final class Follower implements AutoCloseable {
 
     private final Message message = new Message();
     private volatile Stage stage;
+    private volatile boolean hasPublished;
     private final LongAdder commits = new LongAdder();
     private long lastCommit;
     private String catalogKey;
@@ -69,7 +70,7 @@ final class Follower implements AutoCloseable {
         this.database = Database.of(context.config());
         this.catalog = new Catalog(
                 start.catalog(), continued.map(Bookmark::copiedThrough).orElse(0), outlet);
-        this.housekeeper = new Housekeeper(database);
+        this.housekeeper = new Housekeeper(database, this::leaveSlot);
         this.copier = new Copier(context, catalog, outlet, housekeeper);
         this.changes = new ChangeDecoder(catalog, outlet, copier, housekeeper::announce);
         this.lastCommit = start.from();
@@ -81,6 +82,11 @@ final class Follower implements AutoCloseable {
                 : start.recovery().isPresent() ? Stage.REBUILDING : Stage.FOLLOWING;
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), start.from(), binary);
+    }
+
+    /** A PostgreSQL that is shutting down waits for the slot's reader to go. */
+    private void leaveSlot() {
+        slot.close();
     }
 
     /** Called once. If it fails, this follower must still be closed. */
@@ -174,6 +180,7 @@ final class Follower implements AutoCloseable {
         copier.atCommit(end);
         complete |= listed && catalog.pending().isEmpty();
         if (stage == Stage.REBUILDING && !complete) {
+            slot.confirm(previous); // A crash starts this copy over, so nobody reads that log again.
             return;
         }
         stage = Stage.FOLLOWING;
@@ -210,6 +217,7 @@ final class Follower implements AutoCloseable {
     /** Any thread may call it. */
     void published(Bookmark bookmark) {
         if (bookmark.history() == start.history() && stage == Stage.FOLLOWING) {
+            hasPublished = true;
             slot.confirm(bookmark.restartPoint());
         }
     }
@@ -217,7 +225,7 @@ final class Follower implements AutoCloseable {
     /** Any thread may ask. */
     Progress progress() {
         return new Progress(
-                start.recovery().filter(_ -> stage == Stage.REBUILDING),
+                start.recovery().filter(_ -> !hasPublished),
                 copier.status(),
                 housekeeper.lockWait(),
                 housekeeper.health(),

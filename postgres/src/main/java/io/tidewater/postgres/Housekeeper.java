@@ -1,5 +1,8 @@
 package io.tidewater.postgres;
 
+import io.tidewater.capture.ResumeRequest;
+import com.google.common.collect.Sets;
+import java.util.Map;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
@@ -26,10 +29,16 @@ import org.jspecify.annotations.Nullable;
 final class Housekeeper implements Copier.Requests, AutoCloseable {
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
+    /** A server that has failed may never close its connections. */
+    private static final Duration SILENCE = Duration.ofSeconds(30);
+
+    private static final int TICKS_PER_LOOK_AT_PRIVILEGES = 10;
+
     /** What the database last said. */
-    record Health(long endOfLog, Slot slot, boolean triggersEnabled) {}
+    record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach) {}
 
     private final Links links;
+    private final Runnable onFailure;
     private final Semaphore tickWanted = new Semaphore(0);
     private final Semaphore announcementWanted = new Semaphore(0);
     private final Set<Long> unannounced = ConcurrentHashMap.newKeySet();
@@ -39,7 +48,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private volatile Optional<String> lockWait = Optional.empty();
     private volatile @Nullable RuntimeException failure;
 
-    Housekeeper(Database database) {
+    /** @param onFailure runs at once, on any thread, whereas capture may be too busy to {@link #check} */
+    Housekeeper(Database database, Runnable onFailure) {
+        this.onFailure = onFailure;
         this.links = new Links(database);
     }
 
@@ -81,20 +92,29 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     }
 
     private void keepTicking() throws InterruptedException {
-        try (Link link = links.connect()) {
+        try (Link link = links.connect(SILENCE)) {
             boolean canMarkRestarts = link.test(
                     "SELECT coalesce(has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE'), false)");
-            while (true) {
+            Map<Long, String> outOfReach = Map.of();
+            for (long tick = 0; ; tick++) {
+                if (!Installation.isIntact(link)) {
+                    throw new ResumeRequest("what was installed in the database has changed");
+                }
                 link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
-                boolean triggersEnabled = link.test(
-                        "SELECT count(*) = 4 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'");
+                if (tick % TICKS_PER_LOOK_AT_PRIVILEGES == 0) {
+                    // No event trigger fires when a role is granted or revoked.
+                    Map<Long, String> now = Installation.outOfReach(link);
+                    Sets.symmetricDifference(outOfReach.keySet(), now.keySet()).forEach(this::announce);
+                    outOfReach = now;
+                }
+                Collection<String> missing = outOfReach.values();
                 // A concurrent detach announces itself, but its weak lock lets an older description commit after that.
                 link.query(
                                 "SELECT pg_partition_root(inhparent)::bigint FROM pg_inherits WHERE inhdetachpending",
                                 row -> row.getLong(1))
                         .forEach(this::announce);
                 long endOfLog = Slot.endOfLog(link);
-                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, triggersEnabled));
+                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing));
                 if (tickWanted.tryAcquire(TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
                     tickWanted.drainPermits();
                 } else if (canMarkRestarts) {
@@ -129,6 +149,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 // Closed.
             } catch (RuntimeException e) {
                 failure = e;
+                onFailure.run();
             }
         }));
     }

@@ -12,6 +12,9 @@ final class Lessons {
     /** Some table has a type that the mirror cannot read in binary. */
     boolean needsText;
 
+    /** The history whose slot lacks its log. */
+    OptionalLong lostLog = OptionalLong.empty();
+
     /** The history whose last published commit is not in the database's log. */
     OptionalLong lostHistory = OptionalLong.empty();
 }

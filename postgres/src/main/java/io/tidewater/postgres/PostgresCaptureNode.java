@@ -22,6 +22,8 @@ public final class PostgresCaptureNode implements Node {
     /** Of the bound on retained log, the share at which the operator is warned. */
     private static final double WARNING_SHARE = 0.75;
 
+    private static final int MAX_TABLES_NAMED = 10;
+
     private final NodeContext context;
     private final PostgresSource source;
     private final CaptureWorker capture;
@@ -98,15 +100,13 @@ public final class PostgresCaptureNode implements Node {
                                     : "Without source.guard=on it will go on growing."));
         }
         long headroom = health.slot().bytesUntilLost().orElse(Long.MAX_VALUE);
-        if (backlog > WARNING_SHARE * ((double) backlog + headroom)) {
+        long retained = health.endOfLog() - health.slot().restartPoint();
+        if (retained > WARNING_SHARE * ((double) retained + headroom)) {
             warnings.add(
                     "After %d MB more of log, max_slot_wal_keep_size makes PostgreSQL give up the slot, and every table is copied again."
                             .formatted(Math.max(0, headroom) >> 20));
         }
-        if (!health.triggersEnabled()) {
-            warnings.add(
-                    "Tidewater's event triggers are disabled, so DDL may be missed. Run `tidewater postgres install`, then `tidewater verify`.");
-        }
+        health.tablesOutOfReach().stream().limit(MAX_TABLES_NAMED).forEach(warnings::add);
         return warnings;
     }
 

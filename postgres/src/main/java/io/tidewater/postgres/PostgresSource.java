@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.capture.ResumeRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.base.NodeContext;
@@ -61,6 +63,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         var index = new RowIndex(context.self().dataDir().resolve("row-index"), lessons.indexedTables);
         lease = SlotLease.take(database);
         Start start = plan(lease.link(), published);
+        Slot.allowFailover(lease.link(), database);
+        Installation.recordShift(lease.link(), start.positionShift());
         resumed = new Resumed(start, index);
         start.continued().ifPresent(bookmark -> load(index, start.catalog(), bookmark));
     }
@@ -78,7 +82,13 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
                             .formatted(database));
         }
-        Installation.configure(link, context.config());
+        Installation.update(link, context.config());
+        if (!Installation.isIntact(link)) {
+            Slot.drop(link); // Its log may lack changes from now on.
+            throw new UserError(
+                    "Tidewater's event triggers or publication in %s were disabled or changed. Run `tidewater postgres install`, and every table is copied again."
+                            .formatted(database));
+        }
         String identity = link.one(
                 "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
                 row -> row.getString(1));
@@ -116,7 +126,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (slot.isEmpty() || slot.get().confirmed() > last.restartPoint()) {
             return Optional.of("the replication slot was dropped or moved");
         }
-        return slot.filter(Slot::lost).map(_ -> "PostgreSQL dropped log that the replication slot needed");
+        return slot.filter(it -> it.lost() || lessons.lostLog.equals(OptionalLong.of(last.history()))).map(_ -> "PostgreSQL dropped log that the replication slot needed");
     }
 
     private long createSlot(Link link) {
@@ -155,8 +165,16 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
         if (throttled) {
             context.environment().sleep(patience);
-        } else {
+            return false;
+        }
+        try {
             current.read(patience);
+        } catch (DatabaseException e) {
+            if (!e.isMissingLog()) {
+                throw e;
+            }
+            lessons.lostLog = OptionalLong.of(requireNonNull(resumed).start().history());
+            throw new ResumeRequest(String.valueOf(e.getMessage()));
         }
         return false;
     }

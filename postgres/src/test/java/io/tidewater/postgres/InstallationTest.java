@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.io.Resources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,8 +61,109 @@ class InstallationTest extends OnEachVersion {
         assertThatThrownBy(() -> Readiness.check(rig.config())).hasMessageContaining("names 'users.pasword'");
         rig.sql("CREATE ROLE modest LOGIN");
         rig.set("source.url", rig.url().replace(TestPostgres.USER + "@", "modest@"));
-        assertThatThrownBy(() -> Readiness.check(rig.config())).hasMessageContaining("ALTER ROLE modest SUPERUSER");
+        assertThatThrownBy(() -> Readiness.check(rig.config()))
+                .hasMessageContainingAll(
+                        "ALTER ROLE modest SUPERUSER", "ALTER ROLE modest REPLICATION", "GRANT CREATE ON DATABASE");
         rig.set("source.url", rig.url());
+    }
+
+    /** As on a managed service, whose administrator may create event triggers and is otherwise an ordinary role. */
+    @Test
+    void aRoleThatIsNoSuperuserMirrorsWhatItOwnsAndNamesTheRest() throws IOException {
+        rig.sql(
+                "CREATE ROLE keeper LOGIN REPLICATION SUPERUSER; CREATE ROLE shop; CREATE ROLE stranger",
+                "GRANT CREATE ON SCHEMA public TO shop, stranger; SET ROLE shop",
+                "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a'); CREATE TABLE fenced AS SELECT 1 AS id",
+                "ALTER TABLE fenced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; RESET ROLE",
+                "GRANT CREATE ON DATABASE %s TO keeper"
+                        .formatted(rig.query("SELECT current_database()").getFirst()));
+        rig.set("source.url", rig.url().replace(TestPostgres.USER + "@", "keeper@"));
+        rig.set("source.guard", "on");
+        List<String> before = rig.query(FOOTPRINT);
+        rig.install();
+        rig.sql("ALTER ROLE keeper NOSUPERUSER");
+        assertThatThrownBy(() -> Readiness.check(rig.config()))
+                .hasMessageContainingAll(
+                        "public.t is out of reach without GRANT shop TO keeper.",
+                        "public.fenced is out of reach without ALTER ROLE keeper BYPASSRLS; GRANT shop TO keeper.");
+
+        rig.sql("GRANT shop TO keeper; ALTER ROLE keeper BYPASSRLS");
+        assertThat(String.join(" ", Readiness.check(rig.config()))).contains("Mirrors public.fenced, public.t.");
+        rig.start();
+        rig.sql("SET ROLE shop; ALTER TABLE t ADD n int DEFAULT 2; UPDATE t SET v = 'b'; RESET ROLE");
+        rig.assertMirrored();
+        rig.assertDigestsMatch();
+
+        rig.sql(
+                "SET ROLE stranger; CREATE TABLE theirs AS SELECT 1 AS id; UPDATE theirs SET id = 2; RESET ROLE",
+                "ALTER TABLE t OWNER TO stranger; UPDATE t SET v = 'c'");
+        rig.awaitProblem("public.theirs is out of reach without GRANT stranger TO keeper.");
+        assertThat(contents()).containsOnlyKeys("fenced");
+        rig.sql("GRANT stranger TO keeper");
+        Eventually.until("both tables appear", () -> contents().size() == 3);
+        rig.assertMirrored();
+
+        rig.sql("DROP TABLE theirs");
+        rig.stopCapture();
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
+    }
+
+    @Test
+    void thePublicationCannotBeNarrowedAndDisabledTriggersStopTheMirror() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)");
+        rig.start();
+        String mirror = Database.of(rig.config()).name();
+        for (String change : List.of(
+                "DROP PUBLICATION #",
+                "ALTER PUBLICATION # RENAME TO other",
+                "ALTER PUBLICATION # SET (publish = 'insert')",
+                "ALTER PUBLICATION # SET TABLE t WHERE (id > 5)")) {
+            assertThatThrownBy(() -> rig.sql(change.replace("#", mirror))).hasMessageContaining("needs every change");
+        }
+
+        rig.sql(
+                "ALTER EVENT TRIGGER %s_table_rewrite DISABLE".formatted(mirror),
+                "ALTER TABLE t ALTER v TYPE int USING v * 10");
+        rig.awaitProblem("Run `tidewater postgres install`");
+        rig.install();
+        rig.assertMirrored();
+    }
+
+    @Test
+    void whatTheFirstReleaseInstalledIsUpdatedWithoutACopy() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a')");
+        rig.start();
+        List<TableSchema> tables = rig.settled().tables();
+        rig.stopCapture();
+        try (Link link = Database.of(rig.config()).connect()) {
+            link.run(link.named("""
+                    SET tidewater.preparing = on; COMMENT ON SCHEMA @mirror@ IS NULL; DROP TABLE @mirror@.history;
+                    DROP FUNCTION @mirror@.current_position, @mirror@.owns, @mirror@.missing_grants, @mirror@.publishes_all, @mirror@.is_intact;
+                    """ + Resources.toString(Resources.getResource("install-0.1.0.sql"), UTF_8)));
+        }
+        rig.sql("UPDATE t SET v = 'b'; CREATE TABLE later (id int); INSERT INTO later VALUES (1)");
+        rig.startCapture();
+
+        assertThat(rig.assertMirrored().tables()).containsAll(tables);
+        rig.sql("ALTER TABLE t ADD n int DEFAULT 1");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void partitionsAndChildrenKeepTheirParentsExclusions() {
+        rig.sql(
+                "CREATE TABLE users (id int, password text) PARTITION BY LIST (id); CREATE TABLE old PARTITION OF users DEFAULT",
+                "CREATE TABLE admins (id int, password text); INSERT INTO users VALUES (1, 'hidden')");
+        rig.set("source.exclude_columns", "users.password,admins.password");
+        rig.start();
+        rig.sql(
+                "ALTER TABLE users DETACH PARTITION old",
+                "CREATE TABLE chiefs () INHERITS (admins); INSERT INTO chiefs VALUES (2, 'hidden')");
+
+        assertThat(contents()).isEqualTo(Map.of("users", List.of(), "old", List.of("1"), "chiefs", List.of("2")));
     }
 
     @Test

@@ -58,7 +58,7 @@ import java.util.stream.Collectors;
 final class MirrorRig implements AutoCloseable {
     final FaultyStore store = new FaultyStore(new MemoryStore());
 
-    private final TestPostgres postgres;
+    private TestPostgres postgres;
     private final String database;
     private final Path folder;
     private ClusterConfig config;
@@ -94,6 +94,13 @@ final class MirrorRig implements AutoCloseable {
     void reconnect() throws SQLException {
         connection = connect();
         sql("SET TimeZone = 'UTC'");
+    }
+
+    /** Sends the test's own statements to a copy of the server from now on. */
+    void moveTo(TestPostgres successor) throws SQLException {
+        connection.close();
+        postgres = successor;
+        reconnect();
     }
 
     void install() {

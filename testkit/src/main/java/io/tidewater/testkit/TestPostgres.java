@@ -24,38 +24,58 @@ public final class TestPostgres implements AutoCloseable {
     private final int port = TestNodes.freePorts();
     private final AtomicInteger databases = new AtomicInteger();
 
-    private TestPostgres(Path programs, Path folder) {
+    private TestPostgres(Path programs) {
         this.programs = programs;
-        this.folder = folder;
+        try {
+            this.folder = Files.createTempDirectory("tidewater-postgres");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (IS_ROOT) { // PostgreSQL refuses to run as root.
+            Programs.run(List.of("chown", UNPRIVILEGED_USER, folder.toString()));
+        }
     }
 
     /** @param version 15 or 18 */
     public static TestPostgres start(int version, String... settings) {
+        var server = new TestPostgres(
+                version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version));
+        server.runAsOwner(
+                "initdb", "-D", server.data(), "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
+        server.configure(
+                "listen_addresses = '127.0.0.1'",
+                "port = " + server.port,
+                "unix_socket_directories = ''",
+                "wal_level = logical",
+                "fsync = off");
+        server.configure(settings);
+        server.start();
+        return server;
+    }
+
+    /** A stopped server on another port, made by {@code pg_basebackup} with these further options. */
+    public TestPostgres baseBackup(String... options) {
+        var copy = new TestPostgres(programs);
+        List<String> arguments = new ArrayList<>(
+                List.of("-d", url("postgres"), "-D", copy.data(), "--checkpoint=fast", "--no-sync"));
+        arguments.addAll(List.of(options));
+        runAsOwner("pg_basebackup", arguments.toArray(String[]::new));
+        copy.configure("port = " + copy.port);
+        return copy;
+    }
+
+    /** Adds settings for the next start. */
+    public void configure(String... settings) {
         try {
-            Path programs =
-                    version == 15 ? Path.of("/usr/lib/postgresql/15/bin") : Programs.installed("postgresql-" + version);
-            var server = new TestPostgres(programs, Files.createTempDirectory("tidewater-postgres"));
-            server.create(settings);
-            server.start();
-            return server;
+            Files.write(Path.of(data(), "postgresql.conf"), List.of(settings), StandardOpenOption.APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void create(String... settings) throws IOException {
-        if (IS_ROOT) { // PostgreSQL refuses to run as root.
-            Programs.run(List.of("chown", UNPRIVILEGED_USER, folder.toString()));
-        }
-        runAsOwner("initdb", "-D", data(), "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
-        List<String> lines = new ArrayList<>(List.of(
-                "listen_addresses = '127.0.0.1'",
-                "port = " + port,
-                "unix_socket_directories = ''",
-                "wal_level = logical",
-                "fsync = off"));
-        lines.addAll(List.of(settings));
-        Files.write(Path.of(data(), "postgresql.conf"), lines, StandardOpenOption.APPEND);
+    /** Gives this stopped server the file of another's replication slot, as failover managers do before version 17. */
+    public void copySlotFrom(TestPostgres other, String slot) {
+        copy(other.data() + "/pg_replslot/" + slot, data() + "/pg_replslot/" + slot);
     }
 
     public int port() {
@@ -93,6 +113,15 @@ public final class TestPostgres implements AutoCloseable {
                 data(),
                 "-l",
                 folder.resolve("log").toString());
+    }
+
+    public void promote() {
+        runAsOwner("pg_ctl", "promote", "-w", "-D", data());
+    }
+
+    /** Stops in good order, which waits for the readers of its log. */
+    public void stop() {
+        runAsOwner("pg_ctl", "stop", "-w", "-D", data(), "-m", "fast");
     }
 
     /** Stops without a checkpoint, so that the next start recovers from the log. */

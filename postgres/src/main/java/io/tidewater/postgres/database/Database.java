@@ -47,7 +47,7 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
         return connect(options);
     }
 
-    private Link connect(Map<String, String> driverOptions) {
+    Link connect(Map<String, String> driverOptions) {
         var properties = new Properties();
         properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "loginTimeout", "30"));
 

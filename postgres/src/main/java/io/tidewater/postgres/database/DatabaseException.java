@@ -6,6 +6,8 @@ import java.sql.SQLException;
 
 /** PostgreSQL refused a request or could not be reached. */
 public final class DatabaseException extends UserError {
+    private static final String UNDEFINED_FILE = "58P01";
+
     private final String state;
 
     public DatabaseException(SQLException cause) {
@@ -14,6 +16,15 @@ public final class DatabaseException extends UserError {
                         + String.valueOf(cause.getMessage()).lines().findFirst().orElse(""),
                 cause);
         this.state = String.valueOf(cause.getSQLState());
+    }
+
+    /** How a slot fails whose log is gone although PostgreSQL has not marked it as lost. */
+    public boolean isMissingLog() {
+        return state.equals(UNDEFINED_FILE);
+    }
+
+    boolean isRefusedPrivilege() {
+        return state.equals(SqlState.INSUFFICIENT_PRIVILEGE.code());
     }
 
     /** Whether the request only lost a wait for a lock, so that it may be tried again. */

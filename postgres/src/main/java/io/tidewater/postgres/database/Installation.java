@@ -1,5 +1,9 @@
 package io.tidewater.postgres.database;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.Map;
+import com.google.common.hash.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -31,25 +35,86 @@ public final class Installation {
         return link.test("SELECT to_regclass('@mirror@.settings') IS NOT NULL");
     }
 
-    /** Creates what is missing, except the slot, and records the settings. It touches none of the user's tables. */
+    /** Whether the event triggers and the publication are as they were installed. */
+    public static boolean isIntact(Link link) {
+        return link.test("SELECT @mirror@.is_intact()");
+    }
+
+    /**
+     * Creates or repairs everything except the slot, and records the settings. A slot whose log may lack changes is
+     * dropped, so that capture copies every table again.
+     */
     public static void install(Link link, ClusterConfig config) {
         link.run("BEGIN");
+        boolean triggersWereOn = link.test(
+                "SELECT count(*) = 4 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'");
+        // Version 0.1.0 lacks the function, and let the publication be dropped.
+        boolean wasPublishing = link.test("SELECT to_regproc('@mirror@.publishes_all') IS NULL")
+                ? link.test("SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@')")
+                : link.test("SELECT @mirror@.publishes_all()");
         installInTransaction(link, config);
+        if (!triggersWereOn || !wasPublishing) {
+            Slot.drop(link);
+        }
         link.run("COMMIT");
     }
 
-    static void installInTransaction(Link link, ClusterConfig config) {
-        try {
-            link.run("SET LOCAL tidewater.preparing = on");
-            link.run(link.named(Resources.toString(Resources.getResource(Installation.class, "install.sql"), UTF_8)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** Records the settings, and installs again what another version of Tidewater or of PostgreSQL has left. */
+    public static void update(Link link, ClusterConfig config) {
+        if (link.test("SELECT obj_description('@mirror@'::regnamespace, 'pg_namespace') = ?", label(link))) {
+            configure(link, config);
+        } else {
+            install(link, config);
         }
+    }
+
+    static void installInTransaction(Link link, ClusterConfig config) {
+        link.run("SET LOCAL tidewater.preparing = on");
+        link.run(link.named(script()));
+        link.run(link.named("COMMENT ON SCHEMA @mirror@ IS '%s'".formatted(label(link))));
         configure(link, config);
     }
 
+    private static String script() {
+        try {
+            return Resources.toString(Resources.getResource(Installation.class, "install.sql"), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String label(Link link) {
+        return "Tidewater, script %s for PostgreSQL %d"
+                .formatted(
+                        Hashing.crc32c().hashString(script(), UTF_8),
+                        link.number("SELECT current_setting('server_version_num')::int / 10000"));
+    }
+
+    /** Tells {@code current_position()} what to add to this server's log. */
+    public static void recordShift(Link link, long positionShift) {
+        link.update("""
+                INSERT INTO @mirror@.history VALUES (true, ?, pg_postmaster_start_time()) ON CONFLICT (only_row)
+                DO UPDATE SET position_shift = excluded.position_shift, server_start = excluded.server_start
+                """, positionShift);
+    }
+
+    /** By table, a sentence on each that would be mirrored but for missing privileges. */
+    public static Map<Long, String> outOfReach(Link link) {
+        return link
+                .query(
+                        """
+                        SELECT root::bigint, format('%s is %s.', root::regclass, obstacle) FROM (
+                          SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
+                          WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid)) END
+                        ) tables(root), @mirror@.obstacle(root) obstacle WHERE starts_with(obstacle, 'out of reach')
+                        """,
+                        row -> Map.entry(row.getLong(1), row.getString(2)))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+    }
+
     /** Records the settings, which take effect on each table when it is next prepared. */
-    public static void configure(Link link, ClusterConfig config) {
+    private static void configure(Link link, ClusterConfig config) {
         link.update(
                 """
                 WITH wanted(message_prefix, include_tables, exclude_tables, exclude_columns, guard_bytes)
@@ -108,10 +173,10 @@ public final class Installation {
         // Once no table is wanted, preparing one undoes all that was done to it.
         link.update("UPDATE @mirror@.settings SET include_tables = '^$'");
         announce(link, tables(link), false, onWait);
+        // The event triggers go with their function, whoever owns them.
         untilLocked(() -> link.run(link.named("""
                         DO $$ BEGIN
-                          DROP EVENT TRIGGER IF EXISTS @mirror@_ddl_command_start, @mirror@_ddl_command_end,
-                            @mirror@_sql_drop, @mirror@_table_rewrite;
+                          DROP FUNCTION IF EXISTS @mirror@.on_ddl() CASCADE;
                           DROP PUBLICATION IF EXISTS @mirror@;
                           DROP SCHEMA @mirror@ CASCADE;
                         END $$

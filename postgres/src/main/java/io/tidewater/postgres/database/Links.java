@@ -1,5 +1,6 @@
 package io.tidewater.postgres.database;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,11 @@ public final class Links implements AutoCloseable {
 
     public Link connect() {
         return track(database.connect());
+    }
+
+    /** A connection on which a statement fails if the server stays silent for so long. */
+    public Link connect(Duration patience) {
+        return track(database.connect(Map.of("socketTimeout", Long.toString(patience.toSeconds()))));
     }
 
     public Link connectForReplication(Map<String, String> driverOptions) {

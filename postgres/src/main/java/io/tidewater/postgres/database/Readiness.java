@@ -1,5 +1,6 @@
 package io.tidewater.postgres.database;
 
+import java.util.Collection;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
@@ -30,14 +31,19 @@ public final class Readiness {
             if (problems.isEmpty()) {
                 problems.addAll(replicationProblem(database).stream().toList());
             }
-            if (!problems.isEmpty()) {
-                throw new UserError(
-                        "%s cannot be mirrored yet:%n  - %s".formatted(database, String.join("\n  - ", problems)));
-            }
+            refuse(database, problems);
             // The installed functions know best what they would do. Closing the connection takes them away again.
             link.run("BEGIN");
             Installation.installInTransaction(link, config);
+            refuse(database, Installation.outOfReach(link).values());
             return plan(link, config);
+        }
+    }
+
+    private static void refuse(Database database, Collection<String> problems) {
+        if (!problems.isEmpty()) {
+            throw new UserError(
+                    "%s cannot be mirrored yet:%n  - %s".formatted(database, String.join("\n  - ", problems)));
         }
     }
 
@@ -59,7 +65,7 @@ public final class Readiness {
         require.accept("NOT pg_is_in_recovery()", "It is a standby. Give the primary's address.");
         require.accept(
                 "current_setting('wal_level') = 'logical'",
-                "Run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL.");
+                "Run ALTER SYSTEM SET wal_level = logical (on RDS, set rds.logical_replication; on Cloud SQL, cloudsql.logical_decoding), and restart PostgreSQL.");
         require.accept(
                 "current_setting('max_replication_slots')::int >= 2 + (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> '@mirror@')",
                 "Two replication slots must be free, one of them for `verify`. Raise max_replication_slots, and restart PostgreSQL.");
@@ -72,10 +78,33 @@ public final class Readiness {
                 "%d connections must be free. Raise max_connections, or lower source.copy_workers."
                         .formatted(connections));
         require.accept(
-                "rolsuper OR EXISTS (SELECT FROM pg_roles g WHERE g.rolname = 'rds_superuser' AND pg_has_role(g.oid, 'USAGE')) FROM pg_roles WHERE rolname = current_user",
-                "Only a superuser may create the event triggers that follow DDL. Run ALTER ROLE %s SUPERUSER."
+                "rolsuper OR rolreplication OR EXISTS (SELECT FROM pg_roles g WHERE g.rolname = 'rds_replication' AND pg_has_role(g.oid, 'USAGE')) FROM pg_roles WHERE rolname = current_user",
+                "The role may not read the log. Run ALTER ROLE %1$s REPLICATION, or on RDS, GRANT rds_replication TO %1$s."
                         .formatted(user));
+        require.accept(
+                "has_database_privilege(current_database(), 'CREATE')",
+                "The role may not create a schema and a publication. Run GRANT CREATE ON DATABASE %s TO %s."
+                        .formatted(link.one("SELECT quote_ident(current_database())", row -> row.getString(1)), user));
+        if (lacksEventTriggers(link)) {
+            problems.add(
+                    "The role may not create the event triggers that follow DDL. Run ALTER ROLE %1$s SUPERUSER, which you can take back after the first `up`. On RDS or Cloud SQL, GRANT rds_superuser or cloudsqlsuperuser TO %1$s."
+                            .formatted(user));
+        }
         return problems;
+    }
+
+    /** Each managed service grants this in its own way, so only an attempt tells. */
+    private static boolean lacksEventTriggers(Link link) {
+        if (link.test("SELECT count(*) = 4 FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@')")) {
+            return false;
+        }
+        try {
+            // The privilege is checked before the function is looked for.
+            link.run(link.named("CREATE EVENT TRIGGER @mirror@_probe ON sql_drop EXECUTE FUNCTION pg_catalog.absent()"));
+            return false;
+        } catch (DatabaseException e) {
+            return e.isRefusedPrivilege();
+        }
     }
 
     private static Optional<String> replicationProblem(Database database) {

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.database;
 
+import java.util.Map;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import java.time.Duration;
@@ -54,6 +55,16 @@ public record Slot(long confirmed, long restartPoint, boolean active, boolean lo
         return link.number("SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('@mirror@', 'pgoutput')");
     }
 
+    /** From version 17, lets standbys keep a copy of the slot, so that a failover need not cost a copy of every table. */
+    public static void allowFailover(Link link, Database database) {
+        if (link.test(
+                "SELECT EXISTS (SELECT FROM pg_replication_slots s WHERE slot_name = '@mirror@' AND to_json(s) ->> 'failover' = 'false')")) {
+            try (Link replication = database.connectForReplication(Map.of())) {
+                replication.run(link.named("ALTER_REPLICATION_SLOT @mirror@ (FAILOVER true)"));
+            }
+        }
+    }
+
     /** Confirms a place while no stream reads the slot. */
     public static void advance(Link link, long place) {
         link.update("""
@@ -63,7 +74,7 @@ public record Slot(long confirmed, long restartPoint, boolean active, boolean lo
     }
 
     /** Returns whether there was a slot. */
-    static boolean drop(Link link) {
+    public static boolean drop(Link link) {
         boolean exists = findUnused(link).isPresent();
         if (exists) {
             link.update("SELECT pg_drop_replication_slot('@mirror@')");

@@ -1,5 +1,5 @@
 -- What Tidewater keeps in a mirrored database. @mirror@ stands for the name that its schema, publication and slot share.
--- Running this again changes nothing.
+-- Running this again changes nothing. Only the event triggers at its end need more than an ordinary role.
 
 CREATE SCHEMA IF NOT EXISTS @mirror@;
 
@@ -18,14 +18,40 @@ CREATE TABLE IF NOT EXISTS @mirror@.excluded_columns (relation regclass, number 
 
 CREATE TABLE IF NOT EXISTS @mirror@.former_identities (relation regclass PRIMARY KEY, kind "char" NOT NULL, index regclass);
 
+-- What capture adds to a place in the log, and when the server had started on which it last checked that.
+CREATE TABLE IF NOT EXISTS @mirror@.history (
+  only_row boolean PRIMARY KEY DEFAULT true, position_shift bigint NOT NULL, server_start timestamptz NOT NULL);
+
 -- Always empty. Inserting a row makes on_commit run when the transaction commits.
 CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
 
-DO $$ BEGIN
+DO $$
+DECLARE part regclass;
+BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@') THEN
-    EXECUTE 'CREATE PUBLICATION @mirror@' || CASE WHEN current_setting('server_version_num')::int >= 180000
-      THEN ' WITH (publish_generated_columns = stored)' ELSE '' END;
+    CREATE PUBLICATION @mirror@;
   END IF;
+  ALTER PUBLICATION @mirror@ SET (publish = 'insert, update, delete, truncate', publish_via_partition_root = false);
+  IF current_setting('server_version_num')::int >= 180000 THEN
+    ALTER PUBLICATION @mirror@ SET (publish_generated_columns = stored);
+  END IF;
+  FOR part IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+    WHERE pubname = '@mirror@' AND num_nonnulls(prqual, prattrs) > 0
+  LOOP
+    EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', part);
+  END LOOP;
+END $$;
+
+-- For tidewater.min_position: a position that the mirror reaches only with every commit so far.
+CREATE OR REPLACE FUNCTION @mirror@.current_position() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE shift bigint := (SELECT position_shift FROM @mirror@.history WHERE server_start = pg_postmaster_start_time());
+BEGIN
+  IF shift IS NULL THEN
+    RAISE object_not_in_prerequisite_state USING
+      MESSAGE = 'the mirror has not yet seen this server since it started', HINT = '`tidewater status` says why.';
+  END IF;
+  RETURN pg_current_wal_insert_lsn() - '0/0' + shift;
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.emit(message json) RETURNS void LANGUAGE sql AS $$
@@ -62,6 +88,24 @@ CREATE OR REPLACE FUNCTION @mirror@.has_virtual_column(root oid) RETURNS boolean
   SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated = 'v' AND NOT attisdropped)
 $$;
 
+-- Whether the role that installed the mirror may alter and publish a table.
+CREATE OR REPLACE FUNCTION @mirror@.owns(relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT pg_has_role(n.nspowner, c.relowner, 'USAGE') AND has_schema_privilege(n.nspowner, c.relnamespace, 'USAGE')
+  FROM pg_class c, pg_namespace n WHERE c.oid = relation AND n.nspname = '@mirror@'
+$$;
+
+-- The statements that would let that role mirror a table or partition.
+CREATE OR REPLACE FUNCTION @mirror@.missing_grants(relation oid) RETURNS SETOF text LANGUAGE sql STABLE AS $$
+  SELECT fix FROM pg_class c, pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner, LATERAL (VALUES
+    (pg_has_role(r.oid, c.relowner, 'USAGE'), format('GRANT %s TO %I', c.relowner::regrole, r.rolname)),
+    (has_schema_privilege(r.oid, c.relnamespace, 'USAGE'),
+      format('GRANT USAGE ON SCHEMA %s TO %I', c.relnamespace::regnamespace, r.rolname)),
+    (has_table_privilege(r.oid, c.oid, 'SELECT') OR NOT pg_has_role(r.oid, c.relowner, 'USAGE'),
+      format('GRANT SELECT ON %s TO %I', c.oid::regclass, r.rolname)),
+    (r.rolbypassrls OR NOT (c.relrowsecurity AND c.relforcerowsecurity), format('ALTER ROLE %I BYPASSRLS', r.rolname))
+  ) needs(met, fix) WHERE c.oid = relation AND n.nspname = '@mirror@' AND NOT r.rolsuper AND NOT met
+$$;
+
 -- Why a table is not mirrored, or null if it is.
 CREATE OR REPLACE FUNCTION @mirror@.obstacle(root oid) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT CASE
@@ -79,6 +123,9 @@ CREATE OR REPLACE FUNCTION @mirror@.obstacle(root oid) RETURNS text LANGUAGE sql
       THEN 'inherited from, so a query of it would miss the rows of its children'
     WHEN @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}'
       THEN 'without a primary key and with a virtual generated column'
+    WHEN (SELECT NOT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = '@mirror@')
+      THEN (SELECT 'out of reach without ' || string_agg(DISTINCT fix, '; ')
+        FROM unnest(ARRAY(SELECT relid::oid FROM pg_partition_tree(root)) || root) part, @mirror@.missing_grants(part) fix)
   END
   FROM @mirror@.settings s LEFT JOIN pg_class c ON c.oid = root LEFT JOIN pg_namespace n ON n.oid = c.relnamespace
 $$;
@@ -95,11 +142,30 @@ CREATE OR REPLACE FUNCTION @mirror@.is_published(leaf oid) RETURNS boolean LANGU
     WHERE p.pubname = '@mirror@' AND r.prrelid = leaf)
 $$;
 
+-- Whether the publication passes on every change of the tables in it.
+CREATE OR REPLACE FUNCTION @mirror@.publishes_all() RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_publication p
+    WHERE pubname = '@mirror@' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
+      AND to_json(p) ->> 'pubgencols' IS DISTINCT FROM 'n'
+      AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND num_nonnulls(prqual, prattrs) > 0))
+$$;
+
+-- Whether the log is being told all that the mirror needs.
+CREATE OR REPLACE FUNCTION @mirror@.is_intact() RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT count(*) = 4 AND @mirror@.publishes_all() FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'
+$$;
+
+-- Partitions and children take their parent's exclusions, and keep them when they part from it.
 CREATE OR REPLACE FUNCTION @mirror@.note_exclusions(root oid) RETURNS void LANGUAGE sql AS $$
+  WITH RECURSIVE ancestors(oid) AS (SELECT root UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid),
+  names AS (
+    SELECT a.attname FROM ancestors JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = c.relnamespace
+      JOIN pg_attribute a ON a.attrelid = c.oid, @mirror@.settings s
+    WHERE concat_ws('.', n.nspname, c.relname, a.attname) ~ s.exclude_columns
+      OR EXISTS (SELECT FROM @mirror@.excluded_columns WHERE relation = c.oid AND number = a.attnum))
   INSERT INTO @mirror@.excluded_columns
-  SELECT root, a.attnum
-  FROM @mirror@.sent_columns(root) a, pg_class c, pg_namespace n, @mirror@.settings s
-  WHERE c.oid = root AND n.oid = c.relnamespace AND concat_ws('.', n.nspname, c.relname, a.attname) ~ s.exclude_columns
+  SELECT part, attnum FROM unnest(ARRAY(SELECT relid::oid FROM pg_partition_tree(root)) || root) part, @mirror@.sent_columns(part)
+  WHERE attname = ANY (ARRAY(SELECT attname FROM names))
   ON CONFLICT DO NOTHING
 $$;
 
@@ -127,21 +193,26 @@ BEGIN
 END $$;
 
 -- Brings a table and its partitions in line with the settings: publication, replica identity and guard.
-CREATE OR REPLACE FUNCTION @mirror@.prepare(root oid) RETURNS void LANGUAGE plpgsql SET tidewater.preparing = on AS $$
+CREATE OR REPLACE FUNCTION @mirror@.prepare(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  was_preparing text := current_setting('tidewater.preparing', true);
   wanted boolean;
   guarded boolean;
   part record;
 BEGIN
   IF @mirror@.obstacle(root) = 'internal' THEN RETURN; END IF;
+  -- Only a superuser could put this in the function's SET clause.
+  PERFORM set_config('tidewater.preparing', 'on', true);
   PERFORM @mirror@.note_exclusions(root);
   wanted := @mirror@.obstacle(root) IS NULL;
   IF NOT wanted AND @mirror@.is_published(root) THEN
     RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, @mirror@.obstacle(root);
+  ELSIF starts_with(@mirror@.obstacle(root), 'out of reach') THEN
+    RAISE WARNING 'Tidewater does not mirror %: it is %', root::regclass, @mirror@.obstacle(root);
   END IF;
   guarded := wanted AND (SELECT guard_bytes IS NOT NULL FROM @mirror@.settings);
   FOR part IN
-    SELECT c.oid, c.oid::regclass AS name, c.relkind = 'r' AS holds_rows, c.relreplident,
+    SELECT c.oid, c.oid::regclass AS name, c.relkind = 'r' AS holds_rows, c.relreplident, c.relnamespace,
       @mirror@.is_published(c.oid) AS published,
       EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '@mirror@_guard') AS guarded
     FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(root)) || root)
@@ -151,20 +222,22 @@ BEGIN
       VALUES (part.oid, part.relreplident, (SELECT indexrelid FROM pg_index WHERE indrelid = part.oid AND indisreplident))
       ON CONFLICT (relation) DO UPDATE SET kind = excluded.kind, index = excluded.index;
       EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', part.name);
-    ELSIF NOT wanted OR @mirror@.has_virtual_column(root) THEN
+    ELSIF (NOT wanted OR @mirror@.has_virtual_column(root)) AND @mirror@.owns(part.oid) THEN
       PERFORM @mirror@.restore_identity(part.oid);
     END IF;
-    IF part.holds_rows AND wanted <> part.published THEN
+    -- A table in a schema that is out of reach cannot even be named.
+    IF part.holds_rows AND wanted <> part.published AND has_schema_privilege(part.relnamespace, 'USAGE') THEN
       EXECUTE format('ALTER PUBLICATION @mirror@ %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, part.name);
       -- If the mirror has this table already, it has missed its changes.
       PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', part.oid::bigint)) WHERE wanted;
     END IF;
     IF guarded AND NOT part.guarded THEN
       EXECUTE format('CREATE TRIGGER @mirror@_guard BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION @mirror@.guard()', part.name);
-    ELSIF part.guarded AND NOT guarded THEN
+    ELSIF part.guarded AND NOT guarded AND @mirror@.owns(part.oid) THEN
       EXECUTE format('DROP TRIGGER @mirror@_guard ON %s', part.name);
     END IF;
   END LOOP;
+  PERFORM set_config('tidewater.preparing', coalesce(was_preparing, ''), true);
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.describe_column(a pg_attribute) RETURNS json LANGUAGE sql STABLE AS $$
@@ -247,9 +320,9 @@ BEGIN
     END IF;
     RETURN;
   ELSIF TG_EVENT = 'table_rewrite' THEN
-    -- Reasons 2 and 4 are a computed default and a new type: values change, and no row is logged.
+    -- Values may change, or a new column's default move into the rows, and no row is logged. Reason 1 is SET LOGGED.
     PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', oid::bigint)) FROM pg_class
-    WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p' AND pg_event_trigger_table_rewrite_reason() & 6 <> 0;
+    WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p' AND pg_event_trigger_table_rewrite_reason() <> 1;
     RETURN;
   ELSIF TG_EVENT = 'sql_drop' THEN
     PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', objid::bigint))
@@ -259,6 +332,10 @@ BEGIN
     DELETE FROM @mirror@.former_identities WHERE relation::oid = ANY (named);
     named := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table column');
   ELSE
+    IF TG_TAG IN ('ALTER PUBLICATION', 'DROP PUBLICATION') AND NOT @mirror@.publishes_all() THEN
+      RAISE dependent_objects_still_exist USING MESSAGE = 'Tidewater needs every change from the publication @mirror@',
+        HINT = 'Use source.exclude_tables, source.exclude_columns or `tidewater postgres uninstall`.';
+    END IF;
     named := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass);
     IF TG_TAG = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (named) AND relkind = 'p') THEN
       -- The command does not name the partition that it attached or detached, but it has locked it.
@@ -301,6 +378,8 @@ DO $$ BEGIN
 END $$;
 
 REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @mirror@ FROM PUBLIC;
+GRANT USAGE ON SCHEMA @mirror@ TO PUBLIC;
+GRANT EXECUTE ON FUNCTION @mirror@.current_position() TO PUBLIC;
 
 DO $$
 DECLARE event text;
@@ -309,6 +388,8 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@mirror@_' || event) THEN
       EXECUTE format('CREATE EVENT TRIGGER @mirror@_%s ON %1$s EXECUTE FUNCTION @mirror@.on_ddl()', event);
     END IF;
-    EXECUTE format('ALTER EVENT TRIGGER @mirror@_%s ENABLE ALWAYS', event);
+    IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@mirror@_' || event AND evtenabled <> 'A') THEN
+      EXECUTE format('ALTER EVENT TRIGGER @mirror@_%s ENABLE ALWAYS', event);
+    END IF;
   END LOOP;
 END $$;

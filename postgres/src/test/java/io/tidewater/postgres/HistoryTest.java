@@ -1,0 +1,290 @@
+package io.tidewater.postgres;
+
+import io.tidewater.postgres.database.DatabaseException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.postgres.database.Database;
+import io.tidewater.query.snapshot.Snapshot;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failovers, restores and invalidated slots, each on servers of its own. */
+@ParameterizedClass(name = "PostgreSQL {0}")
+@ValueSource(ints = {15, 18})
+@Timeout(180)
+class HistoryTest {
+    private static final String CHANGED = "because the database's history has changed";
+    private static final String LOST_ROWS = "INSERT INTO t SELECT i, 'lost' FROM generate_series(100001, 120000) i";
+
+    @Parameter
+    int version;
+
+    private final List<TestPostgres> servers = new ArrayList<>();
+    private TestPostgres primary;
+    private MirrorRig rig;
+    private String mirror;
+
+    @BeforeEach
+    void mirrorThePrimary(@TempDir Path folder) throws SQLException {
+        primary = TestPostgres.start(version, "hot_standby_feedback = on", "min_wal_size = 32MB");
+        servers.add(primary);
+        rig = new MirrorRig(primary, folder);
+        mirror = Database.of(rig.config()).name();
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t SELECT generate_series(1, 1000), 'kept'",
+                "CREATE TABLE bag AS SELECT 1 AS n");
+        rig.start();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        rig.stopCapture();
+        for (TestPostgres server : servers) {
+            server.close();
+        }
+    }
+
+    @Test
+    void aSwitchoverWithTheSlotNeedsNoCopy() throws Exception {
+        TestPostgres standby = standby(true);
+        var tables = rig.settled().tables();
+        rig.sql("UPDATE t SET v = 'before' WHERE id < 5");
+        primary.stop();
+        standby.promote();
+        rig.moveTo(standby);
+        rig.sql("DELETE FROM t WHERE id = 1; ALTER TABLE bag ADD m int");
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t")).isIn(tables);
+        rig.assertDigestsMatch();
+    }
+
+    /** The successor's log ends before the last published commit, or has grown past its place. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40_000})
+    void aFailoverWithTheSlotThatLosesCommitsIsNoticed(int rowsAfter) throws Exception {
+        TestPostgres standby = standby(true);
+        standby.crash();
+        rig.sql(LOST_ROWS, "DROP TABLE bag");
+        Snapshot old = rig.assertMirrored();
+        rig.stopCapture();
+        primary.crash();
+        standby.start();
+        standby.promote();
+        rig.moveTo(standby);
+        rig.sql("INSERT INTO t SELECT -i, 'new' FROM generate_series(1, %d) i".formatted(rowsAfter));
+
+        assertRebuilt(old, CHANGED, rig::startCapture);
+    }
+
+    @Test
+    void aFailoverWithoutTheSlotIsFollowedByRunningCapture() throws Exception {
+        TestPostgres standby = standby(false);
+        Snapshot old = rig.assertMirrored();
+        primary.stop();
+        rig.awaitProblem("Capture has stopped");
+        Snapshot last = rig.published();
+        assertThat(contents(last)).isEqualTo(contents(old));
+
+        assertRebuilt(last, "because the replication slot was dropped", () -> {
+            standby.promote();
+            rig.moveTo(standby);
+        });
+    }
+
+    @Test
+    void aRestoreFromABaseBackupIsCopiedAgainAndWritersStillReadTheirWrites() throws Exception {
+        TestPostgres restored = primary.baseBackup();
+        servers.add(restored);
+        rig.sql("SELECT pg_switch_wal()", LOST_ROWS, "SELECT pg_switch_wal()", "ALTER TABLE t ADD lost int");
+        Snapshot old = rig.assertMirrored();
+        rig.stopCapture();
+        primary.crash();
+        restored.start();
+        rig.moveTo(restored);
+        rig.set("source.url", rig.url());
+        assertThatThrownBy(this::currentPosition).hasMessageContaining("has not yet seen");
+
+        assertRebuilt(old, CHANGED, rig::startCapture);
+        rig.stopCapture();
+        rig.sql("CREATE ROLE app; DELETE FROM t; SET ROLE app");
+        long written = currentPosition();
+        assertThat(written).isGreaterThan(rig.published().position());
+        rig.sql("RESET ROLE");
+        rig.startCapture();
+        Snapshot then = rig.reader().at(written, Duration.ofMinutes(1)).orElseThrow();
+        assertThat(MirrorRig.rows(then, MirrorRig.table(then, "t"))).isEmpty();
+    }
+
+    @Test
+    void aSlotThatCameWithoutItsLogIsReplaced() throws Exception {
+        Snapshot old = rig.assertMirrored();
+        rig.stopCapture();
+        TestPostgres restored = primary.baseBackup();
+        servers.add(restored);
+        restored.copySlotFrom(primary, mirror);
+        restored.start();
+        rig.moveTo(restored);
+        rig.set("source.url", rig.url());
+
+        assertRebuilt(old, "because PostgreSQL dropped log", rig::startCapture);
+    }
+
+    @Test
+    void aSlotPastMaxSlotWalKeepSizeIsReplaced() throws Exception {
+        rig.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '48MB'", "SELECT pg_reload_conf()");
+        Snapshot old = rig.assertMirrored();
+        rig.store.follow((verb, key) -> FaultyStore.Fault.REFUSED);
+        writeSegments(3);
+        rig.sql("SELECT pg_logical_emit_message(false, 'test', repeat(' ', 8 << 20))");
+        rig.tick();
+        rig.awaitProblem("max_slot_wal_keep_size makes PostgreSQL give up the slot");
+        writeSegments(3);
+        rig.sql("CHECKPOINT");
+        assertThat(rig.query("SELECT wal_status FROM pg_replication_slots")).containsExactly("lost");
+
+        assertRebuilt(old, "because PostgreSQL dropped log", () -> rig.sql("DELETE FROM t WHERE id > 500"));
+    }
+
+    /** Otherwise the limit that took the slot would take its successor too, for ever. */
+    @Test
+    void aNewCopyHoldsNoLog() throws Exception {
+        rig.stopCapture();
+        Eventually.until("the slot is free", () -> !holds("EXISTS (SELECT FROM pg_replication_slots WHERE active)"));
+        rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
+        rig.set("source.copy_rate", "1");
+        rig.startCapture();
+        rig.awaitProblem("Copying public.");
+        String end = rig.query("SELECT pg_current_wal_insert_lsn()").getFirst();
+
+        Eventually.until(
+                "the slot moves", () -> holds("confirmed_flush_lsn > '%s' FROM pg_replication_slots".formatted(end)));
+        assertThat(String.join(" ", rig.report().problems())).contains("Copying every table again");
+    }
+
+    /** PostgreSQL waits for a reader of its log to confirm everything, or to leave. */
+    @Test
+    void aMirrorThatCannotPublishLetsTheDatabaseShutDown() throws Exception {
+        rig.store.follow((verb, key) -> FaultyStore.Fault.REFUSED);
+        rig.sql("DELETE FROM t WHERE id > 500");
+        rig.awaitProblem("Capture");
+        primary.stop();
+        primary.start();
+        rig.reconnect();
+        rig.store.follow((verb, key) -> FaultyStore.Fault.NONE);
+
+        rig.assertMirrored();
+    }
+
+    /** Capture then has both addresses. */
+    private TestPostgres standby(boolean withSlot) throws Exception {
+        TestPostgres standby = primary.baseBackup("--write-recovery-conf", "--create-slot", "--slot=standby");
+        servers.add(standby);
+        if (withSlot && version < 17) {
+            String end = rig.query("SELECT pg_current_wal_insert_lsn()").getFirst();
+            Eventually.until("the slot needs no log from before the backup", () -> {
+                rig.sql("CHECKPOINT");
+                rig.tick();
+                return holds("restart_lsn > '%s' FROM pg_replication_slots WHERE slot_name = '%s'".formatted(end, mirror));
+            });
+            standby.copySlotFrom(primary, mirror);
+        }
+        if (withSlot && version >= 17) {
+            standby.configure("sync_replication_slots = on");
+        }
+        rig.stopCapture();
+        standby.start();
+        rig.set("source.url", rig.url().replace("@", "@127.0.0.1:%d,".formatted(standby.port())));
+        rig.startCapture();
+        if (withSlot && version >= 17) {
+            try (Connection connection = standby.connect("postgres")) {
+                Eventually.until("the standby has the slot", () -> hasSlot(connection));
+            }
+        }
+        String end = rig.query("SELECT pg_current_wal_lsn()").getFirst();
+        Eventually.until(
+                "the standby has caught up",
+                () -> holds("replay_lsn >= '%s' FROM pg_stat_replication WHERE application_name = 'walreceiver'".formatted(end)));
+        return standby;
+    }
+
+    private boolean hasSlot(Connection standby) {
+        rig.sql("SELECT pg_log_standby_snapshot()");
+        rig.tick();
+        try (var statement = standby.createStatement()) {
+            return statement
+                    .executeQuery("SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary")
+                    .next();
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    private interface Step {
+        void run() throws Exception;
+    }
+
+    /** Once capture can go on, it says why it copies, and the next position that differs holds all of the new state. */
+    private void assertRebuilt(Snapshot old, String reason, Step letCaptureGoOn) throws Exception {
+        List<String> before = contents(old);
+        rig.store.follow((verb, key) -> key.startsWith("postgres/catalog/") && verb == FaultyStore.Verb.CREATE
+                ? FaultyStore.Fault.REFUSED
+                : FaultyStore.Fault.NONE);
+        letCaptureGoOn.run();
+        rig.awaitProblem(reason);
+        assertThat(contents(rig.published())).isEqualTo(before);
+        rig.store.follow((verb, key) -> FaultyStore.Fault.NONE);
+
+        int oldId = MirrorRig.table(old, "t").id();
+        List<Long> positions = new ArrayList<>(List.of(old.position()));
+        Eventually.until("the new copy is published", () -> {
+            Snapshot now = rig.published();
+            positions.add(now.position());
+            assertThat(now.tables()).allMatch(table -> MirrorRig.isReadable(now, table));
+            return MirrorRig.table(now, "t").id() != oldId;
+        });
+        assertThat(positions).isSorted();
+        rig.sql("UPDATE t SET v = 'after' WHERE id = 7");
+        rig.assertMirrored();
+        rig.assertDigestsMatch();
+    }
+
+    private static List<String> contents(Snapshot snapshot) {
+        return snapshot.tables().stream()
+                .flatMap(table -> MirrorRig.rows(snapshot, table).stream())
+                .toList();
+    }
+
+    private long currentPosition() {
+        return Long.parseLong(
+                rig.query("SELECT %s.current_position()".formatted(mirror)).getFirst());
+    }
+
+    private void writeSegments(int count) {
+        for (int i = 0; i < count; i++) {
+            rig.tick();
+            rig.sql("SELECT pg_switch_wal()");
+        }
+    }
+
+    private boolean holds(String condition) {
+        return rig.query("SELECT " + condition).equals(List.of("t"));
+    }
+}

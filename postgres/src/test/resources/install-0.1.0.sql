@@ -1,0 +1,314 @@
+-- What Tidewater keeps in a mirrored database. @mirror@ stands for the name that its schema, publication and slot share.
+-- Running this again changes nothing.
+
+CREATE SCHEMA IF NOT EXISTS @mirror@;
+
+CREATE TABLE IF NOT EXISTS @mirror@.settings (
+  only_row boolean PRIMARY KEY DEFAULT true,
+  -- Anyone may write a message to the log, so ours carry a prefix that only the owner can read.
+  message_prefix text NOT NULL,
+  include_tables text NOT NULL,
+  exclude_tables text NOT NULL,
+  exclude_columns text NOT NULL,
+  guard_bytes bigint
+);
+
+-- By number, so that renaming a column does not let it out.
+CREATE TABLE IF NOT EXISTS @mirror@.excluded_columns (relation regclass, number smallint, PRIMARY KEY (relation, number));
+
+CREATE TABLE IF NOT EXISTS @mirror@.former_identities (relation regclass PRIMARY KEY, kind "char" NOT NULL, index regclass);
+
+-- Always empty. Inserting a row makes on_commit run when the transaction commits.
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
+
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@') THEN
+    EXECUTE 'CREATE PUBLICATION @mirror@' || CASE WHEN current_setting('server_version_num')::int >= 180000
+      THEN ' WITH (publish_generated_columns = stored)' ELSE '' END;
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.emit(message json) RETURNS void LANGUAGE sql AS $$
+  SELECT pg_logical_emit_message(true, message_prefix, convert_to(message::text, 'UTF8')) FROM @mirror@.settings
+$$;
+
+-- The tables that hold a table's rows: its partitions, or itself. One that is being detached is its own root.
+CREATE OR REPLACE FUNCTION @mirror@.leaves(root oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+  SELECT relid::oid FROM pg_partition_tree(root) WHERE isleaf AND pg_partition_root(relid) = root
+  UNION SELECT oid FROM pg_class WHERE oid = root AND relkind = 'r'
+$$;
+
+-- The columns that logical decoding sends.
+CREATE OR REPLACE FUNCTION @mirror@.sent_columns(root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+  SELECT * FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
+    AND (attgenerated = '' OR (attgenerated = 's' AND current_setting('server_version_num')::int >= 180000))
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns(root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+  SELECT * FROM @mirror@.sent_columns(root)
+  WHERE attnum NOT IN (SELECT number FROM @mirror@.excluded_columns WHERE relation = root)
+$$;
+
+-- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while.
+CREATE OR REPLACE FUNCTION @mirror@.key(root oid) RETURNS smallint[] LANGUAGE sql STABLE AS $$
+  SELECT coalesce((
+    SELECT conkey FROM pg_constraint
+    WHERE conrelid = root AND contype = 'p' AND NOT condeferrable
+      AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root))), '{}')
+$$;
+
+-- PostgreSQL refuses to update a published table that has one of these under REPLICA IDENTITY FULL.
+CREATE OR REPLACE FUNCTION @mirror@.has_virtual_column(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated = 'v' AND NOT attisdropped)
+$$;
+
+-- Why a table is not mirrored, or null if it is.
+CREATE OR REPLACE FUNCTION @mirror@.obstacle(root oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT CASE
+    WHEN c.oid IS NULL OR c.relkind NOT IN ('r', 'p') OR c.relispartition OR c.relpersistence = 't'
+      OR n.nspname ~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)'
+      OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = root AND deptype = 'e')
+      THEN 'internal'
+    WHEN n.nspname || '.' || c.relname !~ s.include_tables OR n.nspname || '.' || c.relname ~ s.exclude_tables
+      THEN 'excluded'
+    WHEN EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
+        AND (relpersistence <> 'p' OR relkind <> 'r'))
+      THEN 'unlogged or foreign, so its changes are not in the log'
+    WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
+        WHERE inhparent = root AND child.relpersistence <> 't')
+      THEN 'inherited from, so a query of it would miss the rows of its children'
+    WHEN @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}'
+      THEN 'without a primary key and with a virtual generated column'
+  END
+  FROM @mirror@.settings s LEFT JOIN pg_class c ON c.oid = root LEFT JOIN pg_namespace n ON n.oid = c.relnamespace
+$$;
+
+-- An update must log the old row where the mirror has no key, or where it may omit an unchanged large value.
+CREATE OR REPLACE FUNCTION @mirror@.needs_old_rows(root oid, leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT NOT @mirror@.has_virtual_column(root)
+    AND (reltoastrelid <> 0 OR relreplident IN ('n', 'i') OR @mirror@.key(root) = '{}')
+  FROM pg_class WHERE oid = leaf
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.is_published(leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+    WHERE p.pubname = '@mirror@' AND r.prrelid = leaf)
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.note_exclusions(root oid) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO @mirror@.excluded_columns
+  SELECT root, a.attnum
+  FROM @mirror@.sent_columns(root) a, pg_class c, pg_namespace n, @mirror@.settings s
+  WHERE c.oid = root AND n.oid = c.relnamespace AND concat_ws('.', n.nspname, c.relname, a.attname) ~ s.exclude_columns
+  ON CONFLICT DO NOTHING
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.restore_identity(leaf oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE former @mirror@.former_identities;
+BEGIN
+  DELETE FROM @mirror@.former_identities WHERE relation = leaf RETURNING * INTO former;
+  IF FOUND AND EXISTS (SELECT FROM pg_class WHERE oid = leaf AND relreplident = 'f') THEN
+    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', leaf::regclass, coalesce(
+      (SELECT format('USING INDEX %I', relname) FROM pg_class WHERE oid = former.index),
+      CASE former.kind WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END));
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.guard() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_get_replication_slots(), @mirror@.settings
+      WHERE slot_name = '@mirror@' AND pg_current_wal_lsn() - confirmed_flush_lsn > guard_bytes) THEN
+    RAISE insufficient_resources USING
+      MESSAGE = 'the mirror is more than source.max_backlog behind, so writes to mirrored tables are refused',
+      HINT = '`tidewater status` says why.';
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- Brings a table and its partitions in line with the settings: publication, replica identity and guard.
+CREATE OR REPLACE FUNCTION @mirror@.prepare(root oid) RETURNS void LANGUAGE plpgsql SET tidewater.preparing = on AS $$
+DECLARE
+  wanted boolean;
+  guarded boolean;
+  part record;
+BEGIN
+  IF @mirror@.obstacle(root) = 'internal' THEN RETURN; END IF;
+  PERFORM @mirror@.note_exclusions(root);
+  wanted := @mirror@.obstacle(root) IS NULL;
+  IF NOT wanted AND @mirror@.is_published(root) THEN
+    RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, @mirror@.obstacle(root);
+  END IF;
+  guarded := wanted AND (SELECT guard_bytes IS NOT NULL FROM @mirror@.settings);
+  FOR part IN
+    SELECT c.oid, c.oid::regclass AS name, c.relkind = 'r' AS holds_rows, c.relreplident,
+      @mirror@.is_published(c.oid) AS published,
+      EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '@mirror@_guard') AS guarded
+    FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(root)) || root)
+  LOOP
+    IF part.holds_rows AND wanted AND part.relreplident <> 'f' AND @mirror@.needs_old_rows(root, part.oid) THEN
+      INSERT INTO @mirror@.former_identities
+      VALUES (part.oid, part.relreplident, (SELECT indexrelid FROM pg_index WHERE indrelid = part.oid AND indisreplident))
+      ON CONFLICT (relation) DO UPDATE SET kind = excluded.kind, index = excluded.index;
+      EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', part.name);
+    ELSIF NOT wanted OR @mirror@.has_virtual_column(root) THEN
+      PERFORM @mirror@.restore_identity(part.oid);
+    END IF;
+    IF part.holds_rows AND wanted <> part.published THEN
+      EXECUTE format('ALTER PUBLICATION @mirror@ %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, part.name);
+      -- If the mirror has this table already, it has missed its changes.
+      PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', part.oid::bigint)) WHERE wanted;
+    END IF;
+    IF guarded AND NOT part.guarded THEN
+      EXECUTE format('CREATE TRIGGER @mirror@_guard BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION @mirror@.guard()', part.name);
+    ELSIF part.guarded AND NOT guarded THEN
+      EXECUTE format('DROP TRIGGER @mirror@_guard ON %s', part.name);
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.describe_column(a pg_attribute) RETURNS json LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE under(type, typmod) AS (
+    SELECT a.atttypid, a.atttypmod
+    UNION ALL SELECT t.typbasetype, t.typtypmod FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype = 'd')
+  SELECT json_build_object(
+    'number', a.attnum, 'name', a.attname, 'not_null', a.attnotnull,
+    'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
+    'type_name', CASE t.typtype WHEN 'e' THEN 'enum ' || t.typname ELSE format_type(t.oid, under.typmod) END)
+  FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype <> 'd'
+$$;
+
+-- What decides how stored values print: the labels of enums and the fields of composites, however deeply nested.
+CREATE OR REPLACE FUNCTION @mirror@.spellings(root oid) RETURNS json LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE used(type) AS (
+    SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE atttypid >= 16384
+    UNION SELECT part FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
+      SELECT t.typelem UNION ALL SELECT t.typbasetype
+      UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+      UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) AS parts(part)
+    WHERE part >= 16384)
+  SELECT coalesce(json_object_agg(id, spelling), '{}') FROM (
+    SELECT oid, enumlabel::text FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT type FROM used))
+    UNION ALL SELECT attrelid, string_agg(attnum::text, ',' ORDER BY attnum) FROM pg_attribute
+    WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT type FROM used))))
+      AND attnum > 0 AND NOT attisdropped
+    GROUP BY attrelid) AS spellings(id, spelling)
+$$;
+
+-- A mirrored table's shape, or null for any other.
+CREATE OR REPLACE FUNCTION @mirror@.describe(root oid) RETURNS json LANGUAGE sql STABLE AS $$
+  SELECT json_build_object(
+    'oid', root::bigint, 'namespace', n.nspname, 'name', c.relname, 'key', @mirror@.key(root),
+    'columns', ARRAY(SELECT @mirror@.describe_column(a) FROM @mirror@.mirrored_columns(root) a ORDER BY attnum),
+    'sent_columns', (SELECT count(*) FROM @mirror@.sent_columns(root)), 'last_column_number', c.relnatts,
+    'leaves', ARRAY(SELECT leaf::bigint FROM @mirror@.leaves(root) leaf ORDER BY 1), 'spellings', @mirror@.spellings(root))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = root AND @mirror@.obstacle(root) IS NULL
+$$;
+
+-- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
+CREATE OR REPLACE FUNCTION @mirror@.announce(root oid) RETURNS void LANGUAGE plpgsql
+SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET TimeZone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex' AS $$
+DECLARE leaves oid[];
+BEGIN
+  IF @mirror@.obstacle(root) IS NULL THEN
+    -- So that a description cannot commit after a newer one.
+    EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', root::regclass);
+  END IF;
+  PERFORM @mirror@.prepare(root);
+  leaves := ARRAY(SELECT @mirror@.leaves(root) WHERE @mirror@.obstacle(root) IS NULL);
+  PERFORM @mirror@.emit(json_build_object('kind', 'described', 'oid', root::bigint, 'table', @mirror@.describe(root),
+    'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
+      FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
+    -- Only under an exclusive lock is a table sure to be still empty at the commit.
+    'empty_leaves', ARRAY(SELECT relation::bigint FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid()
+      AND CASE WHEN mode = 'AccessExclusiveLock' AND relation = ANY (leaves) THEN pg_relation_size(relation) = 0 END)));
+END $$;
+
+-- Announces tables, the tables that inherit from them and those that they are partitions of.
+CREATE OR REPLACE FUNCTION @mirror@.announce_all(relations oid[]) RETURNS bigint LANGUAGE sql AS $$
+  WITH RECURSIVE affected(oid) AS (
+    SELECT unnest(relations)
+    UNION SELECT i.inhrelid FROM affected JOIN pg_inherits i ON i.inhparent = affected.oid
+      JOIN pg_class parent ON parent.oid = i.inhparent AND parent.relkind = 'r')
+  SELECT count(@mirror@.announce(oid)) FROM (
+    SELECT DISTINCT unnest(ARRAY[c.oid, coalesce(pg_partition_root(c.oid), c.oid)]) AS oid
+    FROM pg_class c WHERE oid = ANY (ARRAY(SELECT oid FROM affected)) AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't') tables
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.on_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE named oid[];
+BEGIN
+  IF current_setting('tidewater.preparing', true) = 'on' THEN RETURN; END IF;
+  IF TG_EVENT = 'ddl_command_start' THEN
+    -- DETACH PARTITION CONCURRENTLY hides the rows in a first commit, and fires ddl_command_end only in its second.
+    IF TG_TAG = 'ALTER TABLE' AND strpos(lower(current_query() COLLATE "C"), 'concurrently') > 0 THEN
+      INSERT INTO @mirror@.commit_hook DEFAULT VALUES;
+    END IF;
+    RETURN;
+  ELSIF TG_EVENT = 'table_rewrite' THEN
+    -- Reasons 2 and 4 are a computed default and a new type: values change, and no row is logged.
+    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', oid::bigint)) FROM pg_class
+    WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p' AND pg_event_trigger_table_rewrite_reason() & 6 <> 0;
+    RETURN;
+  ELSIF TG_EVENT = 'sql_drop' THEN
+    PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', objid::bigint))
+    FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table' AND NOT is_temporary;
+    named := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table');
+    DELETE FROM @mirror@.excluded_columns WHERE relation::oid = ANY (named);
+    DELETE FROM @mirror@.former_identities WHERE relation::oid = ANY (named);
+    named := ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table column');
+  ELSE
+    named := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass);
+    IF TG_TAG = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (named) AND relkind = 'p') THEN
+      -- The command does not name the partition that it attached or detached, but it has locked it.
+      named := named || ARRAY(SELECT relation FROM pg_locks
+        WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
+    ELSIF TG_TAG = 'ALTER SCHEMA' THEN
+      named := ARRAY(SELECT oid FROM pg_class WHERE relnamespace IN (SELECT objid FROM pg_event_trigger_ddl_commands()));
+    ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
+      named := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384);
+    END IF;
+    -- A table's row type may be the type of another's column.
+    IF TG_TAG = 'ALTER TYPE' OR EXISTS (SELECT FROM pg_class c JOIN pg_type t ON t.oid = c.reltype
+        JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid IN (t.oid, t.typarray)
+        WHERE c.oid = ANY (named) AND d.deptype = 'n') THEN
+      named := named || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE atttypid >= 16384 AND attnum > 0);
+    END IF;
+  END IF;
+  -- No command names the parent that gained its first child or lost its last.
+  IF TG_TAG ~ 'TABLE|SCHEMA|^DROP' THEN
+    named := named || ARRAY(SELECT oid FROM pg_class WHERE CASE WHEN relkind = 'r' AND relhassubclass
+      THEN @mirror@.is_published(oid) <> (@mirror@.obstacle(oid) IS NULL) END);
+  END IF;
+  PERFORM @mirror@.announce_all(named);
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.on_commit() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  DELETE FROM @mirror@.commit_hook;
+  PERFORM @mirror@.announce_all(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhdetachpending));
+  RETURN NULL;
+END $$;
+
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = '@mirror@.commit_hook'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON @mirror@.commit_hook INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION @mirror@.on_commit();
+    ALTER TABLE @mirror@.commit_hook ENABLE ALWAYS TRIGGER on_commit;
+  END IF;
+END $$;
+
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @mirror@ FROM PUBLIC;
+
+DO $$
+DECLARE event text;
+BEGIN
+  FOREACH event IN ARRAY ARRAY['ddl_command_start', 'ddl_command_end', 'sql_drop', 'table_rewrite'] LOOP
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@mirror@_' || event) THEN
+      EXECUTE format('CREATE EVENT TRIGGER @mirror@_%s ON %1$s EXECUTE FUNCTION @mirror@.on_ddl()', event);
+    END IF;
+    EXECUTE format('ALTER EVENT TRIGGER @mirror@_%s ENABLE ALWAYS', event);
+  END LOOP;
+END $$;
