@@ -1,8 +1,7 @@
 package io.tidewater.postgres;
 
-import io.tidewater.capture.ResumeRequest;
 import com.google.common.collect.Sets;
-import java.util.Map;
+import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;

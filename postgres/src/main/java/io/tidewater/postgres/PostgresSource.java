@@ -1,7 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.capture.ResumeRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.base.NodeContext;
@@ -12,6 +10,7 @@ import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
@@ -126,7 +125,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (slot.isEmpty() || slot.get().confirmed() > last.restartPoint()) {
             return Optional.of("the replication slot was dropped or moved");
         }
-        return slot.filter(it -> it.lost() || lessons.lostLog.equals(OptionalLong.of(last.history()))).map(_ -> "PostgreSQL dropped log that the replication slot needed");
+        return slot.filter(it -> it.lost() || lessons.lostLog.equals(OptionalLong.of(last.history())))
+                .map(_ -> "PostgreSQL dropped log that the replication slot needed");
     }
 
     private long createSlot(Link link) {

@@ -1,10 +1,10 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.DatabaseException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
@@ -202,7 +202,8 @@ class HistoryTest {
             Eventually.until("the slot needs no log from before the backup", () -> {
                 rig.sql("CHECKPOINT");
                 rig.tick();
-                return holds("restart_lsn > '%s' FROM pg_replication_slots WHERE slot_name = '%s'".formatted(end, mirror));
+                return holds(
+                        "restart_lsn > '%s' FROM pg_replication_slots WHERE slot_name = '%s'".formatted(end, mirror));
             });
             standby.copySlotFrom(primary, mirror);
         }
@@ -221,7 +222,8 @@ class HistoryTest {
         String end = rig.query("SELECT pg_current_wal_lsn()").getFirst();
         Eventually.until(
                 "the standby has caught up",
-                () -> holds("replay_lsn >= '%s' FROM pg_stat_replication WHERE application_name = 'walreceiver'".formatted(end)));
+                () -> holds("replay_lsn >= '%s' FROM pg_stat_replication WHERE application_name = 'walreceiver'"
+                        .formatted(end)));
         return standby;
     }
 

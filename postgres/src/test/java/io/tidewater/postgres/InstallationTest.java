@@ -1,10 +1,10 @@
 package io.tidewater.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.io.Resources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;

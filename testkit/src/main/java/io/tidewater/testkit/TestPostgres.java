@@ -56,8 +56,8 @@ public final class TestPostgres implements AutoCloseable {
     /** A stopped server on another port, made by {@code pg_basebackup} with these further options. */
     public TestPostgres baseBackup(String... options) {
         var copy = new TestPostgres(programs);
-        List<String> arguments = new ArrayList<>(
-                List.of("-d", url("postgres"), "-D", copy.data(), "--checkpoint=fast", "--no-sync"));
+        List<String> arguments =
+                new ArrayList<>(List.of("-d", url("postgres"), "-D", copy.data(), "--checkpoint=fast", "--no-sync"));
         arguments.addAll(List.of(options));
         runAsOwner("pg_basebackup", arguments.toArray(String[]::new));
         copy.configure("port = " + copy.port);

@@ -1,11 +1,8 @@
 package io.tidewater.postgres.database;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Map;
-import com.google.common.hash.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -15,7 +12,10 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The schema, publication, triggers and slot that a mirror keeps in its database. {@code install.sql} has the details. */
 public final class Installation {
@@ -100,16 +100,12 @@ public final class Installation {
 
     /** By table, a sentence on each that would be mirrored but for missing privileges. */
     public static Map<Long, String> outOfReach(Link link) {
-        return link
-                .query(
-                        """
+        return link.query("""
                         SELECT root::bigint, format('%s is %s.', root::regclass, obstacle) FROM (
                           SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
                           WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid)) END
                         ) tables(root), @mirror@.obstacle(root) obstacle WHERE starts_with(obstacle, 'out of reach')
-                        """,
-                        row -> Map.entry(row.getLong(1), row.getString(2)))
-                .stream()
+                        """, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }
 

@@ -1,11 +1,11 @@
 package io.tidewater.postgres.database;
 
-import java.util.Collection;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,7 +100,8 @@ public final class Readiness {
         }
         try {
             // The privilege is checked before the function is looked for.
-            link.run(link.named("CREATE EVENT TRIGGER @mirror@_probe ON sql_drop EXECUTE FUNCTION pg_catalog.absent()"));
+            link.run(
+                    link.named("CREATE EVENT TRIGGER @mirror@_probe ON sql_drop EXECUTE FUNCTION pg_catalog.absent()"));
             return false;
         } catch (DatabaseException e) {
             return e.isRefusedPrivilege();

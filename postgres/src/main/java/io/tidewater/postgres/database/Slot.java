@@ -1,9 +1,9 @@
 package io.tidewater.postgres.database;
 
-import java.util.Map;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
