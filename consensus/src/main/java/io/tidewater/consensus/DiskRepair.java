@@ -1,6 +1,7 @@
 package io.tidewater.consensus;
 
 import com.google.common.base.Throwables;
+import io.tidewater.base.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -61,6 +62,8 @@ final class DiskRepair {
     void checkOpenSegment() throws IOException {
         List<Segment> segments = segments();
         if (!segments.isEmpty() && segments.getLast().isOpen()) {
+            // A killed process may have left its last records unsynced, and Ratis takes all that it finds for synced.
+            DurableFiles.sync(segments.getLast().file());
             cutIfDamaged(segments.getLast(), List.of());
         }
     }

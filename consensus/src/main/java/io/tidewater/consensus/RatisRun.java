@@ -55,6 +55,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final Snapshots snapshots;
     private final MachineAdapter adapter;
     private final Admission admission;
+    private final AppendOrder order = new AppendOrder(() -> division().getRaftLog());
     private final RaftServer server;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -82,6 +83,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (builder, _) -> builder.addService(service)
+                        .intercept(order)
                         .intercept(gate)
                         .directExecutor()
                         .callExecutor(new CallThreads(config.group())));
@@ -102,7 +104,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         server.start();
         RaftServer.Division started = server.getDivision(group);
         requireNoHole(started.getRaftLog());
-        succession = new Succession(config, peers, started, machine::hasRoom, this::followersIndex);
+        succession = new Succession(config, peers, started, order, machine::hasRoom, this::followersIndex);
         division = started;
         adapter.attach(started);
     }
@@ -317,7 +319,12 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         try {
             adapter.detach();
         } finally {
-            server.close();
+            RaftServer.Division started = division;
+            if (started == null) {
+                server.close();
+            } else {
+                RatisShutdown.close(server, started);
+            }
             snapshots.suspend();
         }
     }

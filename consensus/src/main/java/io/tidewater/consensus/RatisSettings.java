@@ -104,6 +104,8 @@ final class RatisSettings {
         // Preallocated zeros reach the disk with the next sync, so a large step would write every byte twice.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("16KB"));
         Log.setLogMetadataEnabled(properties, false); // Logging the commit index would double the syncs.
+        // Otherwise a follower queues entries outside its log, one sync for each message: see AppendOrder.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setPurgeGap(properties, 1);
     }
 

@@ -108,8 +108,8 @@ public final class Replica implements AutoCloseable {
     }
 
     @VisibleForTesting
-    boolean hasStoodEarly() {
-        return current().orElseThrow().succession().hasStoodEarly();
+    RatisRun run() {
+        return current().orElseThrow();
     }
 
     private Optional<RatisRun> current() {

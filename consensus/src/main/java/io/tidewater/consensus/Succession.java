@@ -50,6 +50,7 @@ final class Succession {
     private final GroupConfig config;
     private final PeerChannels peers;
     private final RaftServer.Division division;
+    private final AppendOrder order;
     private final BooleanSupplier hasRoom;
     private final LongSupplier followersIndex;
     private SyncLag lag = new SyncLag();
@@ -64,11 +65,13 @@ final class Succession {
             GroupConfig config,
             PeerChannels peers,
             RaftServer.Division division,
+            AppendOrder order,
             BooleanSupplier hasRoom,
             LongSupplier followersIndex) {
         this.config = config;
         this.peers = peers;
         this.division = division;
+        this.order = order;
         this.hasRoom = hasRoom;
         this.followersIndex = followersIndex;
     }
@@ -126,19 +129,22 @@ final class Succession {
         }
         LOG.info("{} has closed its port, so this member stands for election", leader.name());
         stoodEarly = true;
-        LogPosition log = own.status().log();
-        // Ratis has no call for this, but stands at once when its leader asks it to.
-        division.getRaftServer()
-                .startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                        .setServerRequest(RaftRpcRequestProto.newBuilder()
-                                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
-                                        division.getMemberId().getGroupId()))
-                                .setRequestorId(
-                                        RaftPeerId.valueOf(leader.name()).toByteString())
-                                .setReplyId(division.getId().toByteString()))
-                        .setLeaderLastEntry(
-                                TermIndex.valueOf(log.term(), log.index()).toProto())
-                        .build());
+        stand(leader, own.status().log());
+    }
+
+    /** Ratis has no call for this, but stands at once when its leader asks it to. */
+    void stand(NodeSpec leader, LogPosition log) throws IOException {
+        var request = StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                                division.getMemberId().getGroupId()))
+                        .setRequestorId(RaftPeerId.valueOf(leader.name()).toByteString())
+                        .setReplyId(division.getId().toByteString()))
+                .setLeaderLastEntry(TermIndex.valueOf(log.term(), log.index()).toProto())
+                .build();
+        synchronized (order) {
+            division.getRaftServer().startLeaderElection(request);
+        }
     }
 
     private Optional<String> unfitness() {

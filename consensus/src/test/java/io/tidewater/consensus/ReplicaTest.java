@@ -208,6 +208,33 @@ class ReplicaTest {
         }
     }
 
+    /** Ratis applies what is committed before it closes, and a full disk can fail that. */
+    @Test
+    void aMemberClosesThoughApplyingFailsMeanwhile() throws IOException {
+        var group = new TestGroup(directory, 1, RARELY);
+        group.startAll();
+        group.write(500);
+        group.close();
+        group.beforeApply = () -> {
+            Environment.SYSTEM.sleep(Duration.ofMillis(20));
+            if (Thread.getAllStackTraces().values().stream()
+                    .flatMap(Stream::of)
+                    .anyMatch(frame -> frame.getMethodName().equals("stopAndJoin"))) {
+                throw new IllegalStateException("No space left on device");
+            }
+        };
+        group.start(0);
+        until("it replays its log", () -> group.replicas[0].status().appliedIndex() > 1);
+
+        Thread closing = Thread.ofPlatform().daemon().start(group::close);
+
+        until("it has closed", () -> !closing.isAlive());
+        group.beforeApply = () -> {};
+        try (group) {
+            group.startAll();
+        }
+    }
+
     @Test
     void aClientWithAnotherClustersKeyIsRefused() throws IOException {
         try (var group = new TestGroup(directory, 1, RARELY)) {

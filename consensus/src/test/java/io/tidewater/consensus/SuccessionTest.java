@@ -10,7 +10,12 @@ import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.segmented.HungDisks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("Ratis's hooks are global")
+@Execution(ExecutionMode.SAME_THREAD)
 class SuccessionTest {
     private static final long RARELY = 1L << 30;
 
@@ -65,7 +70,9 @@ class SuccessionTest {
                 int leader = group.leader();
                 group.stop(leader);
                 group.write(5);
-                stoodEarly = group.running().anyMatch(member -> group.replicas[member].hasStoodEarly());
+                stoodEarly = group.running()
+                        .anyMatch(member ->
+                                group.replicas[member].run().succession().hasStoodEarly());
                 group.start(leader);
                 group.awaitAgreement();
             }

@@ -1,0 +1,83 @@
+package io.tidewater.consensus;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/**
+ * Closes two ways in which a Ratis follower acknowledges an entry that the group can then lose.
+ *
+ * <ul>
+ *   <li>It checks the leader's term under a lock, but adds the entries to its log after letting go. A vote in between
+ *       elects a candidate that lacks them. So here appends and elections take turns, on this object's monitor.
+ *   <li>It answers at once for entries that it already has, though they may not be synced. So here those wait.
+ * </ul>
+ */
+final class AppendOrder implements ServerInterceptor {
+    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration POLL = Duration.ofMillis(1);
+
+    private final Supplier<RaftLog> log;
+
+    AppendOrder(Supplier<RaftLog> log) {
+        this.log = log;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+        ServerCall.Listener<Q> ratis = next.startCall(call, headers);
+        if (!RaftServerProtocolServiceGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+            return ratis;
+        }
+        return new SimpleForwardingServerCallListener<>(ratis) {
+            @Override
+            public void onMessage(Q message) {
+                if (message instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0) {
+                    synchronized (AppendOrder.this) {
+                        awaitSyncOfRepeated(append);
+                        super.onMessage(message);
+                    }
+                } else {
+                    super.onMessage(message);
+                }
+            }
+
+            // Calls with one message are served now: a request to vote, or to stand.
+            @Override
+            public void onHalfClose() {
+                if (method.getType() == MethodDescriptor.MethodType.UNARY) {
+                    synchronized (AppendOrder.this) {
+                        super.onHalfClose();
+                    }
+                } else {
+                    super.onHalfClose();
+                }
+            }
+        };
+    }
+
+    /** Giving up ends the call, and the leader sends the entries again. */
+    private void awaitSyncOfRepeated(AppendEntriesRequestProto append) {
+        RaftLog local = log.get();
+        long last = append.getEntries(append.getEntriesCount() - 1).getIndex();
+        long deadline = System.nanoTime() + SYNC_PATIENCE.toNanos();
+        while (last < local.getNextIndex() && last > local.getFlushIndex()) {
+            if (System.nanoTime() > deadline) {
+                throw Status.UNAVAILABLE.withDescription("The disk is slow").asRuntimeException();
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+}
