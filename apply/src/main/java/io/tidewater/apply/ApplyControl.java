@@ -2,7 +2,9 @@ package io.tidewater.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import io.tidewater.apply.work.Pace;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
@@ -15,10 +17,14 @@ import java.util.UUID;
 
 /**
  * Pauses and resumes apply, from any process that can write to the store. Requests are numbered objects, so one that
- * arrives late cannot undo a newer one. The committer takes each up in an entry, which makes it last.
+ * arrives late cannot undo a newer one. The committer takes each up in an entry, which makes it last, and deletes all but the
+ * newest few.
  */
 public final class ApplyControl {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final int KEPT_REQUESTS = 8;
+    private static final int DELETES_AT_ONCE = 1000;
+    private static final String PREFIX = "control/";
     private static final String PAUSE = "pause ";
     private static final String RESUME = "resume ";
 
@@ -40,11 +46,15 @@ public final class ApplyControl {
     public Optional<MirrorState> setPaused(boolean paused, Duration patience) {
         VersionReader versions = new VersionReader(environment, store, mirror);
         String request = (paused ? PAUSE : RESUME) + environment.newId();
-        long number = versions.poll().control().request();
+        long number;
         do {
-            number++;
-            Retries.createUnique(environment, store, key(number), request.getBytes(UTF_8));
-        } while (!read(number).equals(Optional.of(request)));
+            number = versions.poll().control().request();
+            do {
+                number++;
+                Retries.createUnique(environment, store, key(number), request.getBytes(UTF_8));
+            } while (!read(number).equals(Optional.of(request)));
+            // After a stall the slot may have been used and freed, and nobody would read it again.
+        } while (isExpired(number, versions.poll().control()));
         for (Pace deadline = new Pace(environment, patience).restart(); !deadline.isDue(); environment.sleep(POLL)) {
             if (versions.poll().control().request() >= number) {
                 return Optional.of(versions.state());
@@ -58,11 +68,25 @@ public final class ApplyControl {
         return read(last.request() + 1).map(request -> new Control(last.request() + 1, request.startsWith(PAUSE)));
     }
 
+    /** Call it once an entry has taken up this request. */
+    static void deleteExpired(Workbench bench, Control taken) {
+        bench.delete(bench.list(PREFIX, "", DELETES_AT_ONCE).stream()
+                .filter(key -> {
+                    Long number = Longs.tryParse(key.substring(PREFIX.length()));
+                    return number != null && isExpired(number, taken);
+                })
+                .toList());
+    }
+
+    private static boolean isExpired(long number, Control taken) {
+        return number <= taken.request() - KEPT_REQUESTS;
+    }
+
     private Optional<String> read(long number) {
         return Retries.call(environment, () -> store.get(key(number))).map(bytes -> new String(bytes, UTF_8));
     }
 
     private static String key(long number) {
-        return "control/" + number;
+        return PREFIX + number;
     }
 }

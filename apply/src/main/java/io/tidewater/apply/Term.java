@@ -31,6 +31,7 @@ final class Term {
     private static final Duration POLL = Duration.ofSeconds(1);
 
     private final Committer committer;
+    private final Workbench bench;
     private final ApplyControl control;
     private final ChangeCompactor changes;
     private final Applier applier;
@@ -54,6 +55,7 @@ final class Term {
         this.committer = committer;
         Chain metalog = Metalog.chain(bench.store(), bench.environment(), options.mirror());
         SegmentMerger merger = new SegmentMerger(bench, keys);
+        this.bench = bench;
         control = new ApplyControl(bench.environment(), bench.store(), options.mirror());
         changes = new ChangeCompactor(bench, committer, merger, metalog, options.interval());
         applier = new Applier(bench, committer, keys, vectors);
@@ -104,7 +106,10 @@ final class Term {
 
     private Duration obey() {
         Optional<Control> request = control.next(committer.state().control());
-        request.ifPresent(next -> committer.commit(_ -> List.of(new Change.Controlled(next))));
+        request.ifPresent(next -> {
+            committer.commit(_ -> List.of(new Change.Controlled(next)));
+            ApplyControl.deleteExpired(bench, committer.state().control());
+        });
         return request.isPresent() ? Duration.ZERO : POLL;
     }
 

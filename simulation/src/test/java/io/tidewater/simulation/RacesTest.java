@@ -379,4 +379,24 @@ class RacesTest {
 
         assertThat(stage.ledger.state().control()).isEqualTo(new Control(2, false));
     }
+
+    @Test
+    void oldRequestsToPauseAreDeletedAndOneThatFindsTheirSlotFreeIsMadeAgain() {
+        FaultyStore stalled = new FaultyStore(stage.ledger);
+        ApplyControl others = new ApplyControl(stage.environment, stage.ledger, Plan.MIRROR);
+        Runnable manyResumes = () -> {
+            for (int request = 0; request < 20; request++) {
+                others.setPaused(false, Duration.ZERO);
+            }
+            stage.runUntil(() -> stage.ledger.state().control().request() == 20, first);
+            assertThat(stage.ledger.list("control/", "", 100)).hasSize(8);
+        };
+        stalled.once(Verb.CREATE, "control/", manyResumes, Fault.NONE);
+
+        var reply = new ApplyControl(stage.environment, stalled, Plan.MIRROR).setPaused(true, Duration.ofSeconds(1));
+
+        assertThat(reply).as("no committer has run since").isEmpty();
+        stage.runUntil(() -> stage.ledger.state().paused(), first);
+        assertThat(stage.ledger.list("control/", "", 100)).hasSize(8);
+    }
 }
