@@ -40,9 +40,3 @@ What is left has not been profiled. The disk takes about 200 MB/s throughout, ab
 
 The target is 2.5M rows/s, and the later commit is a little slower and dearer. It has not been profiled. Alone, capture drains 6.1M rows/s and apply 3.5M.
 The 19 s here include a store that has just restarted, with cold code, and up to 10 s of `apply.interval`, so a larger backlog is the first thing to try.
-
-## Two cores
-
-With a head check every 5 ms, the demo on two cores acknowledged 58% of its 50 commits a second. With 50 ms it acknowledged all, so `up` now
-chooses that where there are fewer cores than nodes. It cut `ChaosIT`'s first recovery there from 118 s to 78 s, in a run that we stopped
-before its end, so that test is not known to pass on two cores.

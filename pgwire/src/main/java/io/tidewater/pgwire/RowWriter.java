@@ -38,9 +38,4 @@ public interface RowWriter {
     default void writeBoolean(boolean value) {
         writeLong(value ? 1 : 0);
     }
-
-    /** A cell of a real or double precision field. */
-    default void writeDouble(double value) {
-        writeLong(Double.doubleToRawLongBits(value));
-    }
 }

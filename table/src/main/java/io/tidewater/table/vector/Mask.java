@@ -48,10 +48,6 @@ public final class Mask {
         return (int) rows.rangeCardinality(from, to);
     }
 
-    public boolean hides(int row) {
-        return rows.contains(row);
-    }
-
     public Mask union(Mask other) {
         if (other.isEmpty()) {
             return this;

@@ -1,0 +1,58 @@
+# Ten nodes on two cores
+
+Release 0.1.0 failed `ChaosIT`'s liveness checks on two cores: after a store node lost its disk, the cluster stayed too slow to
+count as recovered. All figures are single runs on two cores of a shared 32-core AMD EPYC virtual machine, at a raised priority.
+
+## Where the cores went
+
+An idle cluster used 1.34 of the two cores, and the test's load filled the rest before any fault. No method stood out: 43% of samples
+were in compiled code, 19% in the kernel, 14% in the compiler and 12% in the interpreter. A small request to the store cost several
+milliseconds in all, since it crosses the S3 client, Jetty, a call to the leader and its quorum check, each in a cold process.
+So the count of requests mattered, and it rose exactly when the cores ran out:
+
+| once replies are slow | what followed |
+|---|---|
+| A read or upload outlasts its patience of 80 to 200 ms. | It is sent twice. |
+| A call to the store's leader outlasts 150 ms. | Each store node asks all three who leads, 20 times a second. |
+| A head check outlasts its interval. | Another goes out at every interval. |
+| A heartbeat is 500 ms late. | An election, during which every request is retried. |
+
+## What changed
+
+- Hedging backs off on every machine: the patience stretches, up to 8 times, while requests are late one after another, and one
+  timely answer resets it. A lone slow request is hedged as before.
+- `cluster.election_timeout` sets the Raft time-outs and the pace of searches for the leader. A query node with no waiting read polls
+  at an eighth of the pace of its head checks, which at the default is the same 40 ms as before.
+- With half a core or less for each node, `up` writes a slower pace into the cluster's file, and nodes use the serial collector.
+  The cost there is slower reads, a quarter second more staleness, and a paused leader that lasts three times as long.
+- `chaos` looked through all of the machine's processes ten times for each poll, 11% of a core. It now remembers where each node was.
+
+These went in together, and were not measured one by one. An earlier step, head checks every 50 ms in place of 5, had taken the demo
+on two cores from 58% of its commits acknowledged to all of them.
+
+| `ChaosIT`'s command | 0.1.0 | now |
+|---|---|---|
+| Recovery from the first three faults | 36 s | 20 s |
+| Recovery from the next two | not yet after 50 s, when we stopped it | 36 s, and every check passed |
+
+We had guessed that repair needed pacing. Its threads took under 3% of a core, so it was left alone.
+
+## Start-up: a class archive lost
+
+| `up` with ten nodes | wall | nodes' CPU |
+|---|---|---|
+| 0.1.0: G1, quick compiler | 27.4 s | 49.8 s |
+| Serial collector, huge pages (kept) | 23.8 s | 43.3 s |
+| The same with a shared archive of the 21,900 classes and lambdas that a demo loads | 16.5 s | 29.5 s |
+
+The archive saves 1.4 CPU-seconds for each start of a node. It fits only one build on one JDK, so it cannot be shipped, and making it
+took a training run of the demo and then 14 s and 118 MB. A newcomer's first `demo`, and every run after a change to the code, would
+be slower by more than the archive saves. It does nothing for the load that failed the test. It was tried with JVM options alone, so
+it has no commit. JDK 25's AOT cache needs the same training run, and was not tried.
+
+| CPU-seconds of a command | 0.1.0 | quick compiler, serial collector (kept) | and an archive that the JVM writes at exit |
+|---|---|---|---|
+| `env` | 1.9 | 1.1 | 0.9, after a first run of 1.6 |
+| `status` | 3.1 | 1.6 | 1.3, after a first run of 3.0 |
+
+Those ran on all 32 cores. The archive gains little here, partly because picocli's class files are too old to be archived.
