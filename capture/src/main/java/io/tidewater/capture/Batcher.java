@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
@@ -101,16 +102,35 @@ final class Batcher implements ChangeSink {
 
     @Override
     public void abort(long transaction) {
-        OpenTransaction changes = close(transaction);
-        if (changes.hasChunks()) {
-            // If an upload fails, this epoch ends, and cleanup takes all that it left unpublished.
-            var _ = changes.storedChunks()
-                    .thenAccept(tables -> publisher.voidObjects(tables.stream()
-                            .flatMap(table -> table.segments().stream())
-                            .map(segment -> segment.file().object())
-                            .distinct()
-                            .toList()));
+        rollBack(transaction, 0);
+        close(transaction);
+    }
+
+    @Override
+    public long savepoint(long transaction) {
+        OpenTransaction changes = changesOf(transaction);
+        if (changes.claimCutAtSavepoint()) {
+            spill(changes);
         }
+        return changes.nextSequence();
+    }
+
+    @CanIgnoreReturnValue
+    @Override
+    public boolean rollBack(long transaction, long savepoint) {
+        OpenTransaction changes = changesOf(transaction);
+        long before = changes.weight();
+        boolean undone = changes.rollBack(savepoint, publisher::voidObjects);
+        openWeight += changes.weight() - before;
+        return undone;
+    }
+
+    @Override
+    public void merge(long from, long into) {
+        OpenTransaction first = close(from);
+        first.append(close(into), uploader);
+        open.put(into, first);
+        openWeight += first.weight();
     }
 
     boolean hasCommits() {

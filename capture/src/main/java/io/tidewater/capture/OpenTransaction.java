@@ -1,5 +1,7 @@
 package io.tidewater.capture;
 
+import java.util.function.Consumer;
+import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
@@ -23,6 +25,11 @@ final class OpenTransaction {
     /** What an event weighs apart from its rows, so that a flood of small ones is bounded too. */
     private static final int EVENT_WEIGHT = 64;
 
+    /** A rollback can drop only whole chunks. So savepoints start chunks, but only so many in a row. */
+    private static final int CUTS_AT_SAVEPOINTS = 4;
+
+    private record Chunk(long firstSequence, CompletableFuture<List<TableSteps>> stored) {}
+
     private sealed interface Event {}
 
     /** Consecutive records of one table. */
@@ -42,10 +49,13 @@ final class OpenTransaction {
 
     private final List<Event> events = new ArrayList<>();
     private final List<LongFunction<SchemaChange>> schemaChanges = new ArrayList<>();
-    private final List<CompletableFuture<List<TableSteps>>> chunks = new ArrayList<>();
+    private final List<Chunk> chunks = new ArrayList<>();
     private ByteOutput records = new ByteOutput(2048);
     private long nextSequence;
+    private long firstInMemory;
     private long weight;
+    private int cutsInARow;
+    private boolean cutting;
 
     void row(TableSchema table, Operation operation, byte[] row, int offset, int length) {
         Rows rows;
@@ -105,24 +115,101 @@ final class OpenTransaction {
     void spill(Uploader uploader) {
         ChangeBuffer chunk = new ChangeBuffer();
         copyTo(chunk, null);
+        chunks.add(new Chunk(firstInMemory, uploader.upload(chunk)));
+        cutsInARow = cutting ? cutsInARow + 1 : 0;
+        cutting = false;
+        clearMemory();
+    }
+
+    private void clearMemory() {
         events.clear();
         records = new ByteOutput();
+        firstInMemory = nextSequence;
         weight = 0;
-        chunks.add(uploader.upload(chunk));
+    }
+
+    long nextSequence() {
+        return nextSequence;
+    }
+
+    /** Whether to spill now, so that a savepoint here starts a chunk. */
+    boolean claimCutAtSavepoint() {
+        cutting = !events.isEmpty() && cutsInARow < CUTS_AT_SAVEPOINTS;
+        return cutting;
+    }
+
+    /** Undoes the changes from a sequence on, unless a chunk holds both some of them and earlier ones. */
+    boolean rollBack(long sequence, Consumer<List<String>> voidObjects) {
+        if (sequence > firstInMemory) {
+            keepInMemory(sequence);
+            return true;
+        }
+        List<Chunk> undone = chunks.stream()
+                .filter(chunk -> chunk.firstSequence() >= sequence)
+                .toList();
+        if ((undone.isEmpty() ? firstInMemory : undone.getFirst().firstSequence()) != sequence) {
+            return false;
+        }
+        chunks.subList(chunks.size() - undone.size(), chunks.size()).clear();
+        nextSequence = sequence;
+        clearMemory();
+        // If an upload fails, this epoch ends, and cleanup takes all that it left unpublished.
+        var _ = stepsOf(undone)
+                .thenAccept(tables -> voidObjects.accept(tables.stream()
+                        .flatMap(table -> table.segments().stream())
+                        .map(segment -> segment.file().object())
+                        .distinct()
+                        .toList()));
+        return true;
+    }
+
+    /** Takes the changes in memory anew, up to the sequence. */
+    private void keepInMemory(long end) {
+        List<Event> all = List.copyOf(events);
+        byte[] bytes = records.array();
+        nextSequence = firstInMemory;
+        clearMemory();
+        for (int i = 0; nextSequence < end; i++) {
+            switch (all.get(i)) {
+                case Truncate truncate -> truncate(truncate.tableId());
+                case Rows rows -> {
+                    var in = new ByteInput("A buffered change", bytes, rows.start, rows.end);
+                    while (in.remaining() > 0 && nextSequence < end) {
+                        RowRecords.read(
+                                in, (operation, offset, length) -> row(rows.table, operation, bytes, offset, length));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Takes over the changes of a transaction that has rows of other tables only. There is no rolling back after this. */
+    void append(OpenTransaction other, Uploader uploader) {
+        schemaChanges.addAll(other.schemaChanges);
+        if (other.nextSequence > 0) {
+            if (!events.isEmpty()) {
+                spill(uploader);
+            }
+            chunks.addAll(other.chunks);
+            events.addAll(other.events);
+            records = other.records;
+            weight = other.weight;
+            nextSequence = Math.max(nextSequence, other.nextSequence);
+        }
     }
 
     boolean hasChunks() {
         return !chunks.isEmpty();
     }
 
-    /** The steps of all chunks in order, once they are stored. */
-    CompletableFuture<List<TableSteps>> storedChunks() {
-        return Uploader.allOf(chunks)
+    /** The steps of the chunks in order, once they are stored. */
+    private static CompletableFuture<List<TableSteps>> stepsOf(List<Chunk> chunks) {
+        return Uploader.allOf(chunks.stream().map(Chunk::stored).toList())
                 .thenApply(stored -> stored.stream().flatMap(List::stream).toList());
     }
 
     CompletableFuture<List<TableSteps>> committedChunks(Commit commit) {
-        return storedChunks()
+        return stepsOf(chunks)
                 .thenApply(tables -> tables.stream()
                         .map(table -> new TableSteps(
                                 table.tableId(),

@@ -18,6 +18,8 @@ import java.util.List;
  * reads the log only copies such records, and leaves turning them into columns to the encoders.
  */
 final class RowRecords {
+    private static final Operation[] OPERATIONS = Operation.values();
+
     private RowRecords() {}
 
     static void write(ByteOutput out, Operation operation, long sequence, byte[] row, int offset, int length) {
@@ -25,6 +27,18 @@ final class RowRecords {
         out.writeVarLong(sequence);
         out.writeVarLong(length);
         out.write(row, offset, length);
+    }
+
+    interface Visitor {
+        void row(Operation operation, int offset, int length);
+    }
+
+    /** Passes over one record. */
+    static void read(ByteInput in, Visitor visitor) {
+        Operation operation = in.readChoice(OPERATIONS);
+        in.readVarLong();
+        int length = in.readVarInt();
+        visitor.row(operation, in.skip(length), length);
     }
 
     /** Roughly the bytes that a row takes as a record and as columns together. */

@@ -1,5 +1,8 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.stream.StreamedTransactions;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.capture.ResumeRequest;
@@ -40,6 +43,13 @@ final class Follower implements AutoCloseable {
         FOLLOWING
     }
 
+    private record Commit(long start, long end, long timeMicros) {
+        static Commit read(Message message) {
+            message.readByte(); // Flags.
+            return new Commit(message.readLong(), message.readLong(), message.readLong() + DateTimes.EPOCH_2000_MICROS);
+        }
+    }
+
     private final Start start;
     private final Lessons lessons;
     private final CatalogStore catalogs;
@@ -49,6 +59,7 @@ final class Follower implements AutoCloseable {
     private final Housekeeper housekeeper;
     private final Copier copier;
     private final ChangeDecoder changes;
+    private final StreamedTransactions streamed;
     private final SlotReader slot;
 
     private final Message message = new Message();
@@ -58,8 +69,10 @@ final class Follower implements AutoCloseable {
     private long lastCommit;
     private String catalogKey;
     private long savedRevision;
-    private boolean listed;
     private boolean complete;
+
+    /** Does the next piece of a streamed transaction's commit, and says whether it was the last. The stream waits for it. */
+    private @Nullable BooleanSupplier finishing;
 
     Follower(NodeContext context, Start start, Lessons lessons, CatalogStore catalogs, Outlet outlet) {
         Optional<Bookmark> continued = start.continued();
@@ -72,7 +85,8 @@ final class Follower implements AutoCloseable {
                 start.catalog(), continued.map(Bookmark::copiedThrough).orElse(0), outlet);
         this.housekeeper = new Housekeeper(database, this::leaveSlot);
         this.copier = new Copier(context, catalog, outlet, housekeeper);
-        this.changes = new ChangeDecoder(catalog, outlet, copier, housekeeper::announce);
+        this.changes = new ChangeDecoder(catalog, outlet, copier, housekeeper::announce, database.messagePrefix());
+        this.streamed = new StreamedTransactions(database, context.self().dataDir(), catalog, outlet, changes);
         this.lastCommit = start.from();
         this.catalogKey = continued.map(Bookmark::catalog).orElse("");
         this.savedRevision = continued.isPresent() ? catalog.revision() : -1;
@@ -95,6 +109,11 @@ final class Follower implements AutoCloseable {
             catalog.dropAll();
         }
         start.continued().flatMap(Bookmark::copy).ifPresent(copier::resume);
+        if (stage != Stage.REPLAYING) {
+            lessons.unstreamedThrough = 0; // It was a place in another history.
+        }
+        // While rebuilding, having to read a transaction again would start all copies over.
+        slot.streamAfter(stage == Stage.REBUILDING ? Long.MAX_VALUE : lessons.unstreamedThrough);
         slot.start();
         housekeeper.start(catalog.stored().tables().stream()
                 .map(table -> table.source().oid())
@@ -110,67 +129,69 @@ final class Follower implements AutoCloseable {
         Duration wait = copied == Copier.Outcome.WORKED
                 ? Duration.ZERO
                 : copier.progress().isPresent() ? COPY_PATIENCE : patience;
-        for (int bytes = 0; bytes < BYTES_PER_READ; ) {
-            MessageQueue.Run run = slot.queue().poll(bytes == 0 ? wait : Duration.ZERO);
-            if (run == null) {
-                return;
-            }
-            for (byte[] received : run.messages()) {
-                take(message.of(received, run.offset()));
-            }
-            bytes += run.weight();
-        }
-    }
-
-    private void take(Message next) {
-        char type = next.readByte();
-        switch (type) {
-            case 'B' -> {
-                long startOfCommit = next.readLong();
-                next.readLong(); // The time, which the commit repeats.
-                changes.begin(next.readInt(), startOfCommit, stage == Stage.REPLAYING);
-            }
-            case 'C' -> {
-                next.skip(1 + Long.BYTES); // Flags, and the start of the commit.
-                commit(next.readLong(), next.readLong() + DateTimes.EPOCH_2000_MICROS);
-            }
-            case 'I', 'U', 'D' -> row(type, next);
-            case 'T' -> changes.truncate(next);
-            case 'R' -> changes.relation(next);
-            case 'M' -> {
-                boolean transactional = next.readByte() != 0;
-                next.readLong(); // Its place in the log.
-                if (transactional
-                        && stage != Stage.REPLAYING
-                        && next.readString().equals(database.messagePrefix())) {
-                    notice(Json.parse(next.readSized(), Notice.class));
-                }
-            }
-            case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
-            default -> throw new IllegalStateException("PostgreSQL sent a message of the unknown type " + type);
-        }
-    }
-
-    private void row(char type, Message event) {
         try {
-            changes.row(type, event);
+            decode(wait);
         } catch (ValueDecoder.TextNeeded e) {
             lessons.needsText = true;
             throw new ResumeRequest("the stream switches to text, since " + e.getMessage());
         }
     }
 
-    private void notice(Notice notice) {
-        switch (notice) {
-            case Notice.Described described -> catalog.describe(described);
-            case Notice.Rewritten(long oid) -> catalog.rowsChanged(oid, "its rows changed without row events");
-            case Notice.Dropped(long oid) -> catalog.dropped(oid);
-            case Notice.Listed _ -> listed = true;
-            case Notice.Tick _ -> {}
+    private void decode(Duration wait) {
+        for (int bytes = 0; bytes < BYTES_PER_READ; ) {
+            if (finishing != null && !finishing.getAsBoolean()) {
+                return;
+            }
+            finishing = null;
+            MessageQueue.Run run = slot.queue().poll(bytes == 0 ? wait : Duration.ZERO);
+            if (run == null) {
+                return;
+            }
+            for (byte[] received : run.messages()) {
+                take(received, run.offset());
+            }
+            bytes += run.weight();
         }
     }
 
-    private void commit(long end, long timeMicros) {
+    private void take(byte[] bytes, int offset) {
+        if (streamed.take(message, bytes, offset)) {
+            return;
+        }
+        char type = message.of(bytes, offset).readByte();
+        switch (type) {
+            case 'B' -> {
+                long startOfCommit = message.readLong();
+                message.readLong(); // The time, which the commit repeats.
+                changes.begin(message.readInt(), startOfCommit, stage == Stage.REPLAYING);
+            }
+            case 'C' -> commit(Commit.read(message));
+            case 'c' -> commitStreamed(message.readInt(), Commit.read(message));
+            default -> changes.take(type, message);
+        }
+    }
+
+    private void commitStreamed(int id, Commit commit) {
+        boolean replaying = stage == Stage.REPLAYING;
+        try {
+            // Unless it streams it, PostgreSQL skips an empty transaction. So a resume could not find that one again.
+            boolean counts = streamed.commit(id, commit.start(), replaying) || replaying;
+            finishing = () -> {
+                boolean done = streamed.replay(BYTES_PER_READ);
+                if (done && counts) {
+                    commit(commit);
+                }
+                return done;
+            };
+        } catch (StreamedTransactions.ReadAgain e) {
+            lessons.unstreamedThrough = commit.end();
+            throw new ResumeRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void commit(Commit commit) {
+        long end = commit.end();
+        long timeMicros = commit.timeMicros();
         long previous = lastCommit;
         lastCommit = end;
         if (stage == Stage.REPLAYING) {
@@ -178,12 +199,15 @@ final class Follower implements AutoCloseable {
             return;
         }
         copier.atCommit(end);
-        complete |= listed && catalog.pending().isEmpty();
+        complete |= changes.hasListed() && catalog.pending().isEmpty();
         if (stage == Stage.REBUILDING && !complete) {
             slot.confirm(previous); // A crash starts this copy over, so nobody reads that log again.
             return;
         }
-        stage = Stage.FOLLOWING;
+        if (stage == Stage.REBUILDING) {
+            stage = Stage.FOLLOWING;
+            slot.streamAfter(end);
+        }
         long position = end + start.positionShift();
         if (savedRevision != catalog.revision()) {
             catalogKey = catalogs.stage(position, catalog.stored());
@@ -232,7 +256,7 @@ final class Follower implements AutoCloseable {
                 start.positionShift(),
                 commits.sum(),
                 copier.copiedRows(),
-                slot.catchUps());
+                slot.catchUps(), slot.queue().streamedMessages());
     }
 
     record Progress(
@@ -243,11 +267,11 @@ final class Follower implements AutoCloseable {
             long positionShift,
             long commits,
             long copiedRows,
-            long catchUps) {}
+            long catchUps, long streamedMessages) {}
 
     @Override
     public void close() {
-        try (slot;
+        try (slot; streamed;
                 housekeeper) {
             copier.close();
         }

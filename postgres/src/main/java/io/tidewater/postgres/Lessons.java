@@ -15,6 +15,9 @@ final class Lessons {
     /** The history whose slot lacks its log. */
     OptionalLong lostLog = OptionalLong.empty();
 
+    /** The end of a commit whose transaction must not be streamed while it is open. */
+    long unstreamedThrough;
+
     /** The history whose last published commit is not in the database's log. */
     OptionalLong lostHistory = OptionalLong.empty();
 }

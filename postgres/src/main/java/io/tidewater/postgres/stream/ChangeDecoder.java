@@ -2,6 +2,7 @@ package io.tidewater.postgres.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
@@ -23,6 +24,7 @@ public final class ChangeDecoder {
     private final Outlet outlet;
     private final Copier copier;
     private final LongConsumer announce;
+    private final String noticePrefix;
     private final Map<Long, Relation> relations = new HashMap<>();
     private final Map<Long, RowEvents> decoders = new HashMap<>();
     private final RowEvents.Scratch scratch = new RowEvents.Scratch();
@@ -33,13 +35,15 @@ public final class ChangeDecoder {
     private int transaction;
     private long startOfCommit;
     private boolean alreadyPublished;
+    private boolean listed;
 
     /** @param announce asks for a fresh description of the table with an oid */
-    public ChangeDecoder(Catalog catalog, Outlet outlet, Copier copier, LongConsumer announce) {
+    public ChangeDecoder(Catalog catalog, Outlet outlet, Copier copier, LongConsumer announce, String noticePrefix) {
         this.catalog = catalog;
         this.outlet = outlet;
         this.copier = copier;
         this.announce = announce;
+        this.noticePrefix = noticePrefix;
         this.toMirror = (table, operation, row) -> outlet.row(table, operation, row.buffer(), 0, row.length());
         this.toCopy = (_, operation, row) -> hold(operation, row);
     }
@@ -51,13 +55,45 @@ public final class ChangeDecoder {
         alreadyPublished = published;
     }
 
-    public void relation(Message message) {
-        Relation relation = Relation.read(message);
+    public void take(char type, Message message) {
+        switch (type) {
+            case 'I', 'U', 'D' -> row(type, message);
+            case 'T' -> truncate(truncated(message));
+            case 'R' -> relation(Relation.read(message));
+            case 'M' -> LoggedNotice.read(message, noticePrefix).ifPresent(logged -> notice(logged.notice()));
+            case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
+            default -> throw unknown(type);
+        }
+    }
+
+    static IllegalStateException unknown(char type) {
+        return new IllegalStateException("PostgreSQL sent a message of the unknown type " + type);
+    }
+
+    /** Whether every table has been described. */
+    public boolean hasListed() {
+        return listed;
+    }
+
+    void notice(Notice notice) {
+        if (alreadyPublished) {
+            return;
+        }
+        switch (notice) {
+            case Notice.Described described -> catalog.describe(described);
+            case Notice.Rewritten(long oid) -> catalog.rowsChanged(oid, "its rows changed without row events");
+            case Notice.Dropped(long oid) -> catalog.dropped(oid);
+            case Notice.Listed _ -> listed = true;
+            case Notice.Tick _ -> {}
+        }
+    }
+
+    void relation(Relation relation) {
         relations.put(relation.oid(), relation);
         decoders.remove(relation.oid());
     }
 
-    public void row(char type, Message message) {
+    private void row(char type, Message message) {
         Long leaf = message.readOid();
         MirroredTable table = catalog.ownerOf(leaf);
         if (table == null || !wants(table)) {
@@ -74,13 +110,18 @@ public final class ChangeDecoder {
         }
     }
 
-    public void truncate(Message message) {
+    /** The tables and partitions that a truncation names. */
+    static Set<Long> truncated(Message message) {
         int count = message.readInt();
         message.readByte(); // CASCADE and RESTART IDENTITY, whose effects are listed anyway.
         Set<Long> leaves = new LinkedHashSet<>();
         for (int i = 0; i < count; i++) {
             leaves.add(message.readOid());
         }
+        return leaves;
+    }
+
+    private void truncate(Set<Long> leaves) {
         for (MirroredTable table : leaves.stream()
                 .map(catalog::ownerOf)
                 .filter(Objects::nonNull)

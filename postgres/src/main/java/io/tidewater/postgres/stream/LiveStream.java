@@ -21,23 +21,30 @@ final class LiveStream {
     private final LongSupplier confirmed;
     private long feedbackNanos = System.nanoTime();
 
-    LiveStream(Link replication, long from, boolean binary, LongSupplier confirmed) throws SQLException {
+    LiveStream(Link replication, long from, boolean binary, boolean streaming, LongSupplier confirmed) throws SQLException {
         this.confirmed = confirmed;
+        // Commits wait behind a block, and a block is what PostgreSQL gathers in this much memory.
+        replication.run("""
+                SELECT set_config(name, least(setting::int, 8192)::text, false) FROM pg_settings
+                WHERE name = 'logical_decoding_work_mem'""");
         this.copy = replication
                 .copies()
                 .copyDual(replication.named(
-                        "START_REPLICATION SLOT @mirror@ LOGICAL %s (proto_version '1', publication_names '@mirror@', messages 'true', binary '%s')"
-                                .formatted(LogSequenceNumber.valueOf(from).asString(), binary)));
+                        "START_REPLICATION SLOT @mirror@ LOGICAL %s (proto_version '2', publication_names '@mirror@', messages 'true', binary '%s', streaming '%s')"
+                                .formatted(LogSequenceNumber.valueOf(from).asString(), binary, streaming)));
     }
 
-    /** Returns once {@code hasFallenBehind}, which is asked about twice a second. */
-    void readInto(MessageQueue queue, BooleanSupplier hasFallenBehind) throws SQLException, InterruptedException {
+    /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
+    void readInto(MessageQueue queue, BooleanSupplier isOver, BooleanSupplier hasFallenBehind) throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
         long askedNanos = System.nanoTime();
         for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
             boolean keepalive = message[0] == 'k';
             if (!keepalive) {
                 queue.add(message, PAYLOAD_OFFSET, stalled);
+            }
+            if (isOver.getAsBoolean()) {
+                return;
             }
             if (isDue(feedbackNanos) || (keepalive && message[message.length - 1] != 0)) {
                 sendFeedback();

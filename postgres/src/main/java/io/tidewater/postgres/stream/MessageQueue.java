@@ -1,5 +1,8 @@
 package io.tidewater.postgres.stream;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import io.tidewater.pgwire.codec.Buffer;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,11 +20,14 @@ import org.jspecify.annotations.Nullable;
  * where one way of reading the slot hands over to the next, is passed on once.
  */
 public final class MessageQueue {
+    /** A message type of our own: the transactions that were being streamed will come again from their start. */
+    static final char STREAMS_LOST = '!';
+
     private static final int RUN_BYTES = 256 << 10;
     private static final int CAPACITY_BYTES = 64 << 20;
     private static final Duration STALL_INTERVAL = Duration.ofMillis(500);
 
-    /** Messages that each start at the same offset of their array. */
+    /** Messages that each start at the same offset of their array. A commit is the last of its run. */
     public record Run(List<byte[]> messages, int offset, int weight) {}
 
     /** What the receiving thread must go on doing while the queue is full. */
@@ -44,6 +50,14 @@ public final class MessageQueue {
     private long received;
 
     private long passed;
+
+    private final Set<Integer> openStreams = new HashSet<>();
+    private boolean inBlock;
+
+    /** By how many the messages of open streamed transactions outnumber the others that came since. */
+    private long streamedLead;
+
+    private final LongAdder streamedMessages = new LongAdder();
 
     MessageQueue(long from) {
         lastCommit = from;
@@ -69,6 +83,11 @@ public final class MessageQueue {
     /** Decoding a transaction again gives the same messages, so a reading may end anywhere and the next start it over. */
     void add(byte[] message, int offset, Stalled stalled) throws InterruptedException, SQLException {
         byte type = message[offset];
+        if (inBlock || type == 'S' || type == 'A' || type == 'c') {
+            addStreamed(type, message, offset, stalled);
+            return;
+        }
+        streamedLead = Math.max(0, streamedLead - 1);
         if (type == 'B') {
             repeated = Buffer.longAt(message, offset + 1) < lastCommit;
             received = 0;
@@ -78,19 +97,64 @@ public final class MessageQueue {
         if (!describes && (repeated || ++received <= passed)) {
             return;
         }
-        if (offset != gatheredOffset) {
-            flush(stalled);
-            gatheredOffset = offset;
-        }
-        gathered.add(message);
-        gatheredBytes += message.length;
         if (type == 'C') {
             lastCommit = Buffer.longAt(message, offset + 2 + Long.BYTES);
             passed = 0;
         } else if (!describes) {
             passed = received;
         }
-        if (gatheredBytes >= RUN_BYTES || type == 'C') {
+        gather(message, offset, type == 'C', stalled);
+    }
+
+    private void addStreamed(byte type, byte[] message, int offset, Stalled stalled)
+            throws InterruptedException, SQLException {
+        switch (type) {
+            case 'S' -> {
+                inBlock = true;
+                openStreams.add(Buffer.intAt(message, offset + 1));
+            }
+            case 'E' -> inBlock = false;
+            // It names the transaction, and then the part of it that is undone.
+            case 'A' -> openStreams.remove(Buffer.intAt(message, offset + 1 + Integer.BYTES));
+            case 'c' -> {
+                openStreams.remove(Buffer.intAt(message, offset + 1));
+                lastCommit = Buffer.longAt(message, offset + 2 + Integer.BYTES + Long.BYTES);
+            }
+            default -> streamedMessages.increment();
+        }
+        streamedLead = openStreams.isEmpty() ? 0 : streamedLead + 1;
+        gather(message, offset, !inBlock, stalled);
+    }
+
+    /** Called when a reading of the live stream has ended. */
+    void loseStreams() throws InterruptedException, SQLException {
+        if (!openStreams.isEmpty()) {
+            openStreams.clear();
+            inBlock = false;
+            streamedLead = 0;
+            gather(new byte[] {STREAMS_LOST}, 0, true, () -> {});
+        }
+    }
+
+    /** Whether ending this reading would waste more than it has lately brought of other transactions. */
+    boolean isMostlyStreaming() {
+        return streamedLead > 0;
+    }
+
+    /** How many messages have come before their transaction ended. Any thread may ask. */
+    public long streamedMessages() {
+        return streamedMessages.sum();
+    }
+
+    private void gather(byte[] message, int offset, boolean endsRun, Stalled stalled)
+            throws InterruptedException, SQLException {
+        if (offset != gatheredOffset) {
+            flush(stalled);
+            gatheredOffset = offset;
+        }
+        gathered.add(message);
+        gatheredBytes += message.length;
+        if (gatheredBytes >= RUN_BYTES || endsRun) {
             flush(stalled);
         }
     }

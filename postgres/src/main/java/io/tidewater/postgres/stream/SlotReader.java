@@ -18,13 +18,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Receives the slot's messages on a thread of its own: from a {@link LiveStream}, or while far behind from a {@link
- * CatchUp}. Transactions come whole and in commit order; PostgreSQL keeps open ones, and their savepoints, to itself.
+ * CatchUp}. Commits come in order. The live stream also brings large transactions in blocks while they are open.
  */
 public final class SlotReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlotReader.class);
 
     /** Ticks and keepalives never leave a live stream silent for this many seconds. */
-    private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300");
+    private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300", "socketFactory", PacedSockets.class.getName());
+
+    private static final String INTERNAL_ERROR = "XX000";
 
     /** What a message of an unfinished transaction is taken to stand for: itself, and a few that are still to come. */
     private static final int LOG_BYTES_PER_MESSAGE = 1000;
@@ -38,6 +40,7 @@ public final class SlotReader implements AutoCloseable {
     private final Thread receiver =
             Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
     private long maxLanes;
+    private volatile long streamAfter;
 
     /** Brings the commits that start at or after {@code from}. */
     public SlotReader(ClusterConfig config, long from, boolean binary) {
@@ -50,6 +53,11 @@ public final class SlotReader implements AutoCloseable {
 
     public void start() {
         receiver.start();
+    }
+
+    /** Up to this place in the log, transactions come only whole. Any thread may call it. */
+    public void streamAfter(long place) {
+        streamAfter = place;
     }
 
     public MessageQueue queue() {
@@ -73,11 +81,8 @@ public final class SlotReader implements AutoCloseable {
                     catchUp(control);
                 }
                 Slot.findUnused(control);
-                try (Link replication = links.connectForReplication(STREAM_OPTIONS)) {
-                    var stream = new LiveStream(replication, queue.lastCommit(), binary, confirmed::get);
-                    requireNoGap(control);
-                    stream.readInto(queue, () -> isFarBehind(control));
-                }
+                readLive(control);
+                queue.loseStreams();
             }
         } catch (SQLException e) {
             queue.fail(new DatabaseException(e));
@@ -88,6 +93,28 @@ public final class SlotReader implements AutoCloseable {
         } catch (Error e) {
             queue.fail(new IllegalStateException("Cannot receive the replication stream", e));
         }
+    }
+
+    private void readLive(Link control) throws SQLException, InterruptedException {
+        boolean streaming = mayStream();
+        try (Link replication = links.connectForReplication(STREAM_OPTIONS)) {
+            var stream = new LiveStream(replication, queue.lastCommit(), binary, streaming, confirmed::get);
+            requireNoGap(control);
+            stream.readInto(
+                    queue, () -> !streaming && mayStream(), () -> !queue.isMostlyStreaming() && isFarBehind(control));
+        } catch (SQLException e) {
+            // As after a TRUNCATE that was rolled back to a savepoint. It decodes the same transaction whole.
+            if (!streaming || !INTERNAL_ERROR.equals(e.getSQLState())) {
+                throw e;
+            }
+            LOG.info("PostgreSQL cannot stream an open transaction, so it is read after its commit. {}", e.getMessage());
+            streamAfter = Math.max(queue.lastCommit() + 1, Slot.endOfLog(control));
+        }
+    }
+
+    /** A transaction that one reading left unfinished must come in the same form from the next. */
+    private boolean mayStream() {
+        return queue.lastCommit() >= streamAfter && queue.openMessages() == 0;
     }
 
     /**

@@ -31,6 +31,10 @@ public final class Catalog {
     private final Map<Long, MirroredTable> byOid = new HashMap<>();
     private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
     private final NavigableMap<Integer, MirroredTable> pending = new TreeMap<>();
+
+    /** The ids under which open transactions have passed on rows of the tables that they create. */
+    private final Map<SourceTable, Integer> reservedIds = new HashMap<>();
+
     private int nextId;
     private int copiedThrough;
     private long revision;
@@ -59,6 +63,27 @@ public final class Catalog {
     /** The table whose rows a relation holds, if it is mirrored. */
     public @Nullable MirroredTable ownerOf(long leaf) {
         return byLeaf.get(leaf);
+    }
+
+    /** The table that has this oid, or a partition with it. */
+    public Optional<MirroredTable> find(long oid) {
+        return Optional.ofNullable(byOid.getOrDefault(oid, byLeaf.get(oid)));
+    }
+
+    /** What {@link #describe} is likely to make of a table once the notice commits, unless it will need a copy. */
+    public Optional<MirroredTable> foresee(@Nullable MirroredTable known, Notice.Described notice) {
+        return notice.table().flatMap(now -> {
+            Optional<MirroredTable> altered = Optional.ofNullable(known).flatMap(it -> it.altered(now, notice));
+            if (altered.isPresent() || !notice.emptyLeaves().containsAll(now.leaves())) {
+                return altered;
+            }
+            int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
+            return Optional.of(MirroredTable.create(id, now, true, known == null ? Set.of() : known.textColumns()));
+        });
+    }
+
+    public void forgetReservations() {
+        reservedIds.clear();
     }
 
     /** The tables that await their copy, by id. */
@@ -147,7 +172,8 @@ public final class Catalog {
     }
 
     private void create(SourceTable source, boolean empty, Set<Integer> textColumns) {
-        MirroredTable table = MirroredTable.create(nextId++, source, empty, textColumns);
+        Integer reserved = empty ? reservedIds.remove(source) : null;
+        MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns);
         put(table);
         outlet.define(table);
         if (!empty) {

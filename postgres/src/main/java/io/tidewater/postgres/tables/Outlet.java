@@ -1,5 +1,7 @@
 package io.tidewater.postgres.tables;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.row.Operation;
@@ -10,8 +12,8 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * Passes changes to capture, and gives the rows of tables without a key their ids. PostgreSQL sends transactions whole
- * and one at a time, so there is only ever one open here, and copied rows travel with whichever commits next.
+ * Passes changes to capture, and gives the rows of tables without a key their ids. Transactions come here whole
+ * and one at a time, and copied rows travel with whichever commits next. Only {@link Early} rows come before that.
  */
 public final class Outlet {
     private static final long TRANSACTION = 0;
@@ -20,6 +22,10 @@ public final class Outlet {
     private final RowIndex index;
     private final ByteOutput numbered = new ByteOutput();
     private final RowWriter deletion = new RowWriter();
+
+    /** The tables whose copied rows may await the next commit. */
+    private final Set<Integer> unsettled = new HashSet<>();
+
     private long nextRowId;
 
     public Outlet(ChangeSink sink, RowIndex index, long nextRowId) {
@@ -39,9 +45,13 @@ public final class Outlet {
      * @return false if the row to delete is not in the mirror
      */
     public boolean row(MirroredTable table, Operation operation, byte[] row, int offset, int length) {
+        return row(TRANSACTION, table, operation, row, offset, length);
+    }
+
+    private boolean row(long transaction, MirroredTable table, Operation operation, byte[] row, int offset, int length) {
         TableSchema schema = table.schema();
         if (!schema.hasRowId()) {
-            sink.row(TRANSACTION, schema, operation, row, offset, length);
+            sink.row(transaction, schema, operation, row, offset, length);
             return true;
         }
         if (operation == Operation.DELETE) {
@@ -53,7 +63,7 @@ public final class Outlet {
         numbered.resize(0);
         numbered.write(row, offset, length - 1);
         numbered.writeZigZag(nextRowId++);
-        sink.row(TRANSACTION, schema, Operation.INSERT, numbered.array(), 0, numbered.size());
+        sink.row(transaction, schema, Operation.INSERT, numbered.array(), 0, numbered.size());
         return true;
     }
 
@@ -71,6 +81,50 @@ public final class Outlet {
 
     public void commit(long position, long timeMicros, Supplier<SourceCursor> cursor) {
         sink.commit(TRANSACTION, position, timeMicros, cursor);
+        unsettled.clear();
+    }
+
+    public Early early(int transactionId) {
+        return new Early(Integer.toUnsignedLong(transactionId));
+    }
+
+    /** The rows of a transaction that is still open. Capture stores them in chunks, while other commits pass. */
+    public final class Early {
+        private final long transaction;
+
+        private Early(long transaction) {
+            this.transaction = transaction;
+        }
+
+        public boolean accepts(MirroredTable table) {
+            return !index.covers(table) && !unsettled.contains(table.id());
+        }
+
+        /** Only inserts, if the table has no key. */
+        public boolean row(MirroredTable table, Operation operation, byte[] row, int length) {
+            return Outlet.this.row(transaction, table, operation, row, 0, length);
+        }
+
+        public void truncate(MirroredTable table) {
+            sink.truncate(transaction, table.schema());
+        }
+
+        public long savepoint() {
+            return sink.savepoint(transaction);
+        }
+
+        public boolean rollBack(long savepoint) {
+            return sink.rollBack(transaction, savepoint);
+        }
+
+        public void abort() {
+            sink.abort(transaction);
+        }
+
+        /** Makes the rows part of the next commit. */
+        public void join() {
+            sink.merge(transaction, TRANSACTION);
+        }
     }
 
     boolean indexesRows(MirroredTable table) {
@@ -82,6 +136,7 @@ public final class Outlet {
     }
 
     void setCopying(MirroredTable table, boolean copying) {
+        unsettled.add(table.id());
         sink.setCopying(TRANSACTION, table.id(), copying);
     }
 

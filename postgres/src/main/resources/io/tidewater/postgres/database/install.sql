@@ -54,8 +54,14 @@ BEGIN
   RETURN pg_current_wal_insert_lsn() - '0/0' + shift;
 END $$;
 
+-- The stream of an open transaction does not say which subtransaction wrote a message, so the prefix ends in its id.
+-- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
 CREATE OR REPLACE FUNCTION @mirror@.emit(message json) RETURNS void LANGUAGE sql AS $$
-  SELECT pg_logical_emit_message(true, message_prefix, convert_to(message::text, 'UTF8')) FROM @mirror@.settings
+  SELECT pg_logical_emit_message(true, '', '') WHERE message->>'kind' <> 'tick';
+  SELECT pg_logical_emit_message(true, message_prefix || CASE WHEN message->>'kind' = 'tick' THEN '' ELSE (
+      SELECT transactionid::text FROM pg_locks
+      WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' ORDER BY age(transactionid) LIMIT 1) END,
+    convert_to(message::text, 'UTF8')) FROM @mirror@.settings
 $$;
 
 -- The tables that hold a table's rows: its partitions, or itself. One that is being detached is its own root.

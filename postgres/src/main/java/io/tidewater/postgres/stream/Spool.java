@@ -1,0 +1,103 @@
+package io.tidewater.postgres.stream;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tidewater.base.UserError;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Messages that wait for their commit in a local file, which not even a crash leaves behind. All are written before any is read. */
+final class Spool implements AutoCloseable {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private record Open(FileChannel channel, DataOutputStream out) {}
+
+    private final Path file;
+    private @Nullable Open open;
+    private @Nullable DataInputStream in;
+    private long size;
+
+    Spool(Path file) {
+        this.file = file;
+    }
+
+    /** In bytes, of what has not been read. */
+    long size() {
+        return size;
+    }
+
+    void add(byte[] message, int offset) {
+        try {
+            if (open == null) {
+                var channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
+                open = new Open(
+                        channel,
+                        new DataOutputStream(
+                                new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES)));
+            }
+            open.out().writeInt(message.length - offset);
+            open.out().write(message, offset, message.length - offset);
+            size += Integer.BYTES + message.length - offset;
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    /** Goes back to an earlier {@link #size}. */
+    void truncate(long earlier) {
+        try {
+            if (open != null) {
+                open.out().flush();
+                open.channel().truncate(earlier);
+                size = earlier;
+            }
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    byte @Nullable [] next() {
+        if (open == null || size == 0) {
+            return null;
+        }
+        try {
+            if (in == null) {
+                open.out().flush();
+                in = new DataInputStream(new BufferedInputStream(
+                        Channels.newInputStream(open.channel().position(0)), BUFFER_BYTES));
+            }
+            byte[] message = new byte[in.readInt()];
+            in.readFully(message);
+            size -= Integer.BYTES + message.length;
+            return message;
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (open != null) {
+                open.channel().close();
+            }
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    private UserError failed(IOException cause) {
+        return new UserError("Cannot keep an open transaction in %s: %s".formatted(file, cause.getMessage()), cause);
+    }
+}
