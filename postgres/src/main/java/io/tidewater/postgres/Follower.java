@@ -1,9 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.stream.StreamedTransactions;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.pgwire.codec.DateTimes;
@@ -13,15 +9,17 @@ import io.tidewater.postgres.stream.ChangeDecoder;
 import io.tidewater.postgres.stream.Message;
 import io.tidewater.postgres.stream.MessageQueue;
 import io.tidewater.postgres.stream.SlotReader;
+import io.tidewater.postgres.stream.StreamedTransactions;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
-import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.Outlet;
 import io.tidewater.postgres.tables.ValueDecoder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the log from one resume to the next failure, on capture's thread. It starts in one of the first two stages:
@@ -256,7 +254,8 @@ final class Follower implements AutoCloseable {
                 start.positionShift(),
                 commits.sum(),
                 copier.copiedRows(),
-                slot.catchUps(), slot.queue().streamedMessages());
+                slot.catchUps(),
+                slot.queue().streamedMessages());
     }
 
     record Progress(
@@ -267,11 +266,13 @@ final class Follower implements AutoCloseable {
             long positionShift,
             long commits,
             long copiedRows,
-            long catchUps, long streamedMessages) {}
+            long catchUps,
+            long streamedMessages) {}
 
     @Override
     public void close() {
-        try (slot; streamed;
+        try (slot;
+                streamed;
                 housekeeper) {
             copier.close();
         }

@@ -2,8 +2,8 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.Entry;
 import io.tidewater.base.Environment;
+import io.tidewater.log.Entry;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.metalog.Metalog;
@@ -185,7 +185,10 @@ class OpenTransactionsTest extends OnEachVersion {
                         session.run("SAVEPOINT s" + step);
                     } else {
                         int target = random.nextInt(savepoints.size());
-                        session.run((choice == 9 ? "RELEASE " : "ROLLBACK TO #; RELEASE ".replace("#", savepoints.get(target))) + savepoints.get(target));
+                        session.run((choice == 9
+                                        ? "RELEASE "
+                                        : "ROLLBACK TO #; RELEASE ".replace("#", savepoints.get(target)))
+                                + savepoints.get(target));
                         savepoints.subList(target, savepoints.size()).clear();
                     }
                     if (step % 4 == 0) {

@@ -2,10 +2,10 @@ package io.tidewater.postgres.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.Outlet;
 import io.tidewater.postgres.tables.UnfitValueException;
 import io.tidewater.table.row.Operation;

@@ -21,7 +21,8 @@ final class LiveStream {
     private final LongSupplier confirmed;
     private long feedbackNanos = System.nanoTime();
 
-    LiveStream(Link replication, long from, boolean binary, boolean streaming, LongSupplier confirmed) throws SQLException {
+    LiveStream(Link replication, long from, boolean binary, boolean streaming, LongSupplier confirmed)
+            throws SQLException {
         this.confirmed = confirmed;
         // Commits wait behind a block, and a block is what PostgreSQL gathers in this much memory.
         replication.run("""
@@ -35,7 +36,8 @@ final class LiveStream {
     }
 
     /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
-    void readInto(MessageQueue queue, BooleanSupplier isOver, BooleanSupplier hasFallenBehind) throws SQLException, InterruptedException {
+    void readInto(MessageQueue queue, BooleanSupplier isOver, BooleanSupplier hasFallenBehind)
+            throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
         long askedNanos = System.nanoTime();
         for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {

@@ -24,7 +24,8 @@ public final class SlotReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlotReader.class);
 
     /** Ticks and keepalives never leave a live stream silent for this many seconds. */
-    private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300", "socketFactory", PacedSockets.class.getName());
+    private static final ImmutableMap<String, String> STREAM_OPTIONS =
+            ImmutableMap.of("socketTimeout", "300", "socketFactory", PacedSockets.class.getName());
 
     private static final String INTERNAL_ERROR = "XX000";
 
@@ -107,7 +108,8 @@ public final class SlotReader implements AutoCloseable {
             if (!streaming || !INTERNAL_ERROR.equals(e.getSQLState())) {
                 throw e;
             }
-            LOG.info("PostgreSQL cannot stream an open transaction, so it is read after its commit. {}", e.getMessage());
+            LOG.info(
+                    "PostgreSQL cannot stream an open transaction, so it is read after its commit. {}", e.getMessage());
             streamAfter = Math.max(queue.lastCommit() + 1, Slot.endOfLog(control));
         }
     }

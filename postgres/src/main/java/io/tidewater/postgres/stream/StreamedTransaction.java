@@ -115,7 +115,7 @@ final class StreamedTransaction implements AutoCloseable {
             giveUp("it rolled back to a savepoint in the middle of a stored chunk");
         } else {
             Mark mark = entry.getValue();
-            subtransactions.clear(first, highest + 1);
+            subtransactions.clear(mark.highest() + 1, highest + 1);
             marks.tailMap(first).clear();
             highest = mark.highest();
             events = mark.events();

@@ -146,9 +146,11 @@ public final class StreamedTransactions implements AutoCloseable {
         }
         try (Link link = database.connect()) {
             long recent = link.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint");
-            return Iterators.any(batches, ids -> link.test(
-                    "SELECT bool_or(coalesce(pg_xact_status(id::text::xid8), 'aborted') = 'aborted') FROM unnest(?) id",
-                    ids.stream().mapToLong(id -> widen(id, recent)).toArray()));
+            return Iterators.any(
+                    batches,
+                    ids -> link.test(
+                            "SELECT bool_or(coalesce(pg_xact_status(id::text::xid8), 'aborted') = 'aborted') FROM unnest(?) id",
+                            ids.stream().mapToLong(id -> widen(id, recent)).toArray()));
         }
     }
 

@@ -1,14 +1,14 @@
 package io.tidewater.postgres.tables;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -48,7 +48,8 @@ public final class Outlet {
         return row(TRANSACTION, table, operation, row, offset, length);
     }
 
-    private boolean row(long transaction, MirroredTable table, Operation operation, byte[] row, int offset, int length) {
+    private boolean row(
+            long transaction, MirroredTable table, Operation operation, byte[] row, int offset, int length) {
         TableSchema schema = table.schema();
         if (!schema.hasRowId()) {
             sink.row(transaction, schema, operation, row, offset, length);

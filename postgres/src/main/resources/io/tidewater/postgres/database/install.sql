@@ -291,7 +291,11 @@ DECLARE leaves oid[];
 BEGIN
   IF @mirror@.obstacle(root) IS NULL THEN
     -- So that a description cannot commit after a newer one.
-    EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', root::regclass);
+    BEGIN
+      EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', root::regclass);
+    EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
+      RAISE lock_not_available USING MESSAGE = format('table %s was renamed or dropped while Tidewater waited for it', root);
+    END;
   END IF;
   PERFORM @mirror@.prepare(root);
   leaves := ARRAY(SELECT @mirror@.leaves(root) WHERE @mirror@.obstacle(root) IS NULL);
