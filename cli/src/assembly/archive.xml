@@ -16,6 +16,7 @@
         <include>*.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>scripts/toolchain.sh</include>
       </includes>
     </fileSet>

@@ -17,6 +17,6 @@ class ArchiveIT {
         assertThat(TestCluster.execute(shell.directory(dir.toFile()))
                         .succeeded()
                         .out())
-                .contains("Status page: http://", "The mirror equals the source");
+                .contains("/tidewater' env --dir", "Status page: http://", "The mirror equals the source");
     }
 }

@@ -29,11 +29,13 @@ public final class UpCommand implements Runnable {
 
     static String howToConnect(LocalCluster cluster) {
         return """
-                  eval "$(./tidewater env --dir %s)"
+                  eval "$(%s env --dir %s)"
                   psql "$TIDEWATER_SOURCE_URL"     # write
                   psql "$TIDEWATER_LIVE_URL"       # read the mirror
                 Status page: %s
                 """.formatted(
-                        EnvCommand.shellWord(cluster.dir().toString()), new Addresses(cluster.config()).statusPage());
+                        EnvCommand.shellWord(System.getProperty("tidewater.launcher", "tidewater")),
+                        EnvCommand.shellWord(cluster.dir().toString()),
+                        new Addresses(cluster.config()).statusPage());
     }
 }
