@@ -15,7 +15,8 @@ class ChaosIT {
                             "chaos --seed 1 --faults 5 --fault kill,pause,empty_disk,old_disk --rate 30 --giant-rows 20k")
                     .succeeded();
 
-            assertThat(output.out()).contains("\"faults\":5,", "\"acknowledged\":", "\"failed_checks\":[]");
+            assertThat(output.out())
+                    .contains("\"faults\":5,", "\"acknowledged\":", "\"iceberg\":", "\"failed_checks\":[]");
         }
     }
 }

@@ -17,7 +17,7 @@ public enum Check {
             CommitChecks::once),
     COMMIT_ORDER("Positions grow with commit order, and the built-in source's have no gaps.", CommitChecks::ordered),
     PREFIX(
-            "Each read of live or applied shows exactly the commits up to its position, in all tables.",
+            "Each read of live, applied or Iceberg shows exactly the commits up to its position, in all tables.",
             AnswerChecks::prefix),
     FEED("Each read of a feed shows every change up to its position, once and in order.", AnswerChecks::feed),
     SOURCE("The source's tables end up as those same commits leave them.", AnswerChecks::source),

@@ -24,7 +24,7 @@ final class PositionChecks {
 
     static List<String> monotonic(Evidence evidence) {
         List<String> violations = new ArrayList<>();
-        for (String database : List.of(Session.LIVE, Session.APPLIED)) {
+        for (String database : List.of(Session.LIVE, Session.APPLIED, Session.ICEBERG)) {
             var running = new PriorityQueue<Read>(Comparator.comparingLong(Read::end));
             Map<Session, Read> lastOfSession = new HashMap<>();
             Read furthest = null;

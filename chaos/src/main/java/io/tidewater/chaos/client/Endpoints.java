@@ -3,8 +3,10 @@ package io.tidewater.chaos.client;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.Properties;
 
 /** How clients reach the cluster under test. */
@@ -16,6 +18,9 @@ public interface Endpoints {
 
     /** Connects to this one query node, so that a node that is cut off keeps being asked. */
     Connection mirror(NodeSpec node, String database, Properties options) throws SQLException;
+
+    /** This query node's Iceberg catalog, unless it has a certificate that only its users can check. */
+    Optional<URI> catalog(NodeSpec node);
 
     default boolean hasBuiltInSource() {
         return !config().nodes(Role.SOURCE).isEmpty();

@@ -132,6 +132,13 @@ public final class Exercise {
                 endpoints, recorder, endpoints.config().nodes(Role.QUERY).getFirst(), Session.LIVE, true)) {
             retry(analyst::ledger).ifPresent(recorder::add);
         }
+        for (IcebergReader reader : traffic.icebergReaders()) {
+            try (reader) {
+                if (!eventually(reader::readEverything)) {
+                    failures.add("The tables could not be read through the Iceberg catalog. " + problems());
+                }
+            }
+        }
         try (S3ObjectStore store = S3ObjectStore.open(endpoints.config())) {
             if (!traffic.storeClients().lastReads(store).parallelStream().allMatch(Exercise::eventually)) {
                 failures.add("An object could not be read from the store. " + problems());

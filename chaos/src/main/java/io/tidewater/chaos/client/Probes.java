@@ -3,6 +3,7 @@ package io.tidewater.chaos.client;
 import io.tidewater.chaos.history.Digest;
 import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Probe;
+import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -47,16 +48,20 @@ final class Probes {
     /** Fetches the whole table, so the source can answer too. */
     static Answer columns(Link link, Probe probe) throws SQLException {
         var digest = new AtomicReference<>(Digest.EMPTY);
-        link.query("SELECT * FROM " + probe.table().sqlName(), row -> {
-            long hash = Digest.rowHash(row.getLong("id"), row.getLong("txn"), row.getLong("amount"))
-                    + Digest.noteHash(row.getLong("id"), row.getBytes("note"));
-            ResultSetMetaData columns = row.getMetaData();
-            for (int column = FIXED_COLUMNS + 1; column <= columns.getColumnCount(); column++) {
-                hash += Digest.columnHash(columns.getColumnName(column), row.getLong(column));
-            }
-            digest.accumulateAndGet(new Digest(1, hash), (sum, one) -> sum.with(one.hash()));
-        });
+        link.query(
+                "SELECT * FROM " + probe.table().sqlName(),
+                row -> digest.set(Objects.requireNonNull(digest.get()).with(columnsHash(row))));
         return new Answer(probe, Objects.requireNonNull(digest.get()));
+    }
+
+    static long columnsHash(ResultSet row) throws SQLException {
+        long hash = Digest.rowHash(row.getLong("id"), row.getLong("txn"), row.getLong("amount"))
+                + Digest.noteHash(row.getLong("id"), row.getBytes(row.findColumn("note")));
+        ResultSetMetaData columns = row.getMetaData();
+        for (int column = FIXED_COLUMNS + 1; column <= columns.getColumnCount(); column++) {
+            hash += Digest.columnHash(columns.getColumnName(column), row.getLong(column));
+        }
+        return hash;
     }
 
     static Answer orderedFeed(Link link, Probe probe) throws SQLException {

@@ -37,6 +37,7 @@ public final class Traffic {
     private static final Duration GIANT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
     private static final Duration BETWEEN_READS = Duration.ofMillis(250);
+    private static final Duration BETWEEN_ICEBERG_READS = Duration.ofSeconds(2);
     private static final Duration BETWEEN_STORE_CALLS = Duration.ofMillis(60);
     private static final Duration BETWEEN_GIANTS = Duration.ofSeconds(15);
     private static final Duration BETWEEN_DDL = Duration.ofMillis(700);
@@ -92,6 +93,16 @@ public final class Traffic {
             loop(BETWEEN_STORE_CALLS, store::close, random -> storeClients.callSomething(store, random));
         }
         loop(BETWEEN_STATUSES, () -> {}, _ -> sampleStatus());
+        for (IcebergReader reader : icebergReaders()) {
+            loop(BETWEEN_ICEBERG_READS, reader::close, reader::readSomething);
+        }
+    }
+
+    List<IcebergReader> icebergReaders() {
+        return endpoints.config().nodes(Role.QUERY).stream()
+                .flatMap(node ->
+                        endpoints.catalog(node).map(uri -> new IcebergReader(endpoints, recorder, node, uri)).stream())
+                .toList();
     }
 
     /** Returns at that moment, or after a few seconds if it does not come. */

@@ -57,10 +57,14 @@ public sealed interface Event {
     record Session(long id, String node, String database, boolean cutOffAllowed) {
         public static final String LIVE = "live";
         public static final String APPLIED = "applied";
+
+        /** The Iceberg catalog. */
+        public static final String ICEBERG = "iceberg";
     }
 
     record Answer(Probe probe, Digest digest) {}
 
+    /** @param sqlState or from the Iceberg catalog an HTTP status, as in {@code HTTP 410} */
     record FailedRead(long start, long end, String node, String database, String sqlState, String message)
             implements Event {}
 

@@ -230,6 +230,14 @@ class CheckTest {
     }
 
     @Test
+    void anIcebergReadMayNotGoBackEither() {
+        read(3, session(Session.ICEBERG, false), 12);
+        assertThat(failed()).isEmpty();
+        read(4, session(Session.ICEBERG, false), 11);
+        assertThat(failed()).containsExactly(Check.MONOTONIC);
+    }
+
+    @Test
     void aCutOffSessionMayBeBehindOthersButNotItself() {
         Session cutOff = session(Session.LIVE, true);
         read(3, 12);

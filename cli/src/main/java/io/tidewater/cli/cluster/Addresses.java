@@ -31,13 +31,7 @@ public record Addresses(ClusterConfig config) {
         variables.put("TIDEWATER_SOURCE_URL", outsideSource.isEmpty() ? builtInSourceUrl() : outsideSource);
         variables.put("TIDEWATER_LIVE_URL", libpq(Role.QUERY, "live"));
         variables.put("TIDEWATER_APPLIED_URL", libpq(Role.QUERY, "applied"));
-        variables.put(
-                "TIDEWATER_CATALOG_URI",
-                "%s://%s:%d"
-                        .formatted(
-                                Tls.serverContext(config) == null ? ClusterTls.scheme(config) : "https",
-                                firstQueryNode().host(),
-                                firstQueryNode().extraPort()));
+        variables.put("TIDEWATER_CATALOG_URI", catalog(firstQueryNode()).toString());
         variables.put("TIDEWATER_CATALOG_TOKEN", config.secret(Secret.CATALOG_TOKEN));
         AdminClient.password(config).ifPresent(password -> variables.put("TIDEWATER_STATUS_PASSWORD", password));
         variables.put("TIDEWATER_BUCKET", store.bucket());
@@ -76,6 +70,11 @@ public record Addresses(ClusterConfig config) {
 
     public String mirrorJdbcUrl(String database, NodeSpec only) {
         return jdbc(List.of(only), database);
+    }
+
+    public URI catalog(NodeSpec node) {
+        String scheme = Tls.serverContext(config) == null ? ClusterTls.scheme(config) : "https";
+        return URI.create("%s://%s:%d".formatted(scheme, node.host(), node.extraPort()));
     }
 
     public URI statusPage() {

@@ -2,11 +2,14 @@ package io.tidewater.cli.cluster;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Tls;
 import io.tidewater.chaos.client.Endpoints;
 import io.tidewater.chaos.fault.Processes;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.Properties;
 
 /** A cluster, as a chaos run reaches it and harms it. */
@@ -29,6 +32,11 @@ public final class ChaosCluster {
             @Override
             public Connection mirror(NodeSpec node, String database, Properties options) throws SQLException {
                 return DriverManager.getConnection(addresses.mirrorJdbcUrl(database, node), options);
+            }
+
+            @Override
+            public Optional<URI> catalog(NodeSpec node) {
+                return Optional.of(addresses.catalog(node)).filter(_ -> Tls.serverContext(config) == null);
             }
         };
     }
