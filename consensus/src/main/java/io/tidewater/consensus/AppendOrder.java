@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -19,7 +20,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
  *
  * <ul>
  *   <li>It checks the leader's term under a lock, but adds the entries to its log after letting go. A vote in between
- *       elects a candidate that lacks them. So here appends and elections take turns, on this object's monitor.
+ *       elects a candidate that lacks them. So here appends, snapshots and elections take turns, on this object's monitor.
  *   <li>It answers at once for entries that it already has, though they may not be synced. So here those wait.
  * </ul>
  */
@@ -47,6 +48,10 @@ final class AppendOrder implements ServerInterceptor {
                 if (message instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0) {
                     synchronized (AppendOrder.this) {
                         awaitSyncOfRepeated(append);
+                        super.onMessage(message);
+                    }
+                } else if (message instanceof InstallSnapshotRequestProto) {
+                    synchronized (AppendOrder.this) {
                         super.onMessage(message);
                     }
                 } else {

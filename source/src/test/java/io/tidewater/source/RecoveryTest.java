@@ -317,6 +317,24 @@ class RecoveryTest {
         }
     }
 
+    /** A successor may have deleted the row, or made the table. */
+    @Test
+    void aLeaderWithoutAQuorumRefusesNothingOnTheStrengthOfItsOwnRows() throws Exception {
+        try (TestSource source = new TestSource(directory, 3, Map.of())) {
+            run(source, TABLE + "; INSERT INTO t VALUES (1, 'first')");
+            NodeSpec leader = source.awaitLeader();
+            try (Sql sql = source.connect()) {
+                source.nodes().parallelStream()
+                        .filter(node -> !node.equals(leader))
+                        .forEach(source::stop);
+
+                assertThat(Stream.of("INSERT INTO t VALUES (1, 'again')", "SELECT * FROM missing", TABLE)
+                                .map(sql::outcome))
+                        .containsOnly("!25006");
+            }
+        }
+    }
+
     private static void assertRefusesAfterStart(TestSource source, NodeSpec node, String cause) throws SQLException {
         source.start(node);
         Eventually.until(

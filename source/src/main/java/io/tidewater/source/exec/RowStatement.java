@@ -10,6 +10,7 @@ import io.tidewater.pgwire.server.Statement;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.sql.Command;
 import java.util.List;
+import java.util.Optional;
 
 /** A prepared statement about rows. It is bound once, and again only after its table has changed. */
 final class RowStatement implements Statement {
@@ -46,9 +47,10 @@ final class RowStatement implements Statement {
         boolean writes = !(command instanceof Command.Select || command instanceof Command.CopyTo);
         Execution run = session.execution(parameters, writes);
         String name = command.table().name();
-        Table table = run.transaction.lockTable(name, false).orElseThrow(() -> noSuchTable(name));
-        if (!bound.isFor(table)) {
-            bound = plans.bind(sql, command, bound.parameterTypes(), table);
+        Optional<Table> table = run.transaction.lockTable(name, false);
+        if (table.isEmpty() || !bound.isFor(table.get())) {
+            bound = session.onCatalog(
+                    () -> plans.bind(sql, command, bound.parameterTypes(), table.orElseThrow(() -> noSuchTable(name))));
         }
         return bound.plan().run(run);
     }

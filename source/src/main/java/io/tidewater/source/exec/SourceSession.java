@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to the source. Its transaction starts with the first statement that needs a table. */
 public final class SourceSession implements Session {
+    private static final String NAME_OR_TYPE_ERRORS = "42";
     private static final String COMMIT_POSITION = "tidewater.commit_position";
 
     /** The node, as its sessions see it. */
@@ -54,12 +56,12 @@ public final class SourceSession implements Session {
     @Override
     public Statement prepare(String sql, List<PgType> declaredTypes) {
         return DriverQueries.prepare(sql, client, this).orElseGet(() -> switch (plans.parse(sql, declaredTypes)) {
-            case Command.OnRows command -> new RowStatement(this, plans, sql, command, declaredTypes);
+            case Command.OnRows command -> onCatalog(() -> new RowStatement(this, plans, sql, command, declaredTypes));
             case Command.Ddl ddl ->
                 new Plain(
                         declaredTypes,
                         List.of(),
-                        parameters -> new DdlRunner(execution(parameters, true), client).run(ddl));
+                        parameters -> onCatalog(() -> new DdlRunner(execution(parameters, true), client).run(ddl)));
             case Command.TakeSnapshot _ ->
                 new Plain(declaredTypes, List.of(Field.of("tidewater_snapshot", PgType.INT8)), _ -> snapshotPosition());
             case Command.ReadDigests _ ->
@@ -108,6 +110,18 @@ public final class SourceSession implements Session {
     @Override
     public @Nullable String show(String name) {
         return COMMIT_POSITION.equalsIgnoreCase(name) ? Long.toString(commitPosition) : null;
+    }
+
+    /** That a table or column is missing, or exists, is an answer too, which a deposed leader must not give. */
+    <T> T onCatalog(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (PgException e) {
+            if (e.state().code().startsWith(NAME_OR_TYPE_ERRORS)) {
+                (transaction == null ? host.reign() : transaction.reign()).confirmLead();
+            }
+            throw e;
+        }
     }
 
     Optional<Table> findTable(String name) {
