@@ -1,7 +1,8 @@
 package io.tidewater.chaos.client;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.chaos.history.Digest;
 import io.tidewater.chaos.history.Event.Answer;
@@ -133,12 +134,12 @@ final class IcebergReader implements AutoCloseable {
         return digest;
     }
 
-    /** A file has one deletion vector at most. */
     private static PositionDeleteIndex deletedRows(FileIO io, List<DeleteFile> vectors) throws IOException {
         if (vectors.isEmpty()) {
             return PositionDeleteIndex.empty();
         }
-        DeleteFile vector = Iterables.getOnlyElement(vectors);
+        checkState(vectors.size() == 1, "A file has %s deletion vectors", vectors.size());
+        DeleteFile vector = vectors.getFirst();
         int from = Math.toIntExact(vector.contentOffset());
         int to = from + Math.toIntExact(vector.contentSizeInBytes());
         return PositionDeleteIndex.deserialize(Arrays.copyOfRange(bytes(io, vector.location()), from, to), vector);
