@@ -87,11 +87,6 @@ final class Backlog {
         batches.subList(0, round.size()).clear();
     }
 
-    /** Undoes the last {@link #take}. */
-    void putBack(List<Batch> round) {
-        batches.addAll(0, round);
-    }
-
     /** Query nodes need a version at or before the position that they serve, so no span past it is published. */
     boolean isServed(Span span) {
         return span.end().position() <= servedPosition;

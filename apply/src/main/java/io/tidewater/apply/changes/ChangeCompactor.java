@@ -36,12 +36,19 @@ public final class ChangeCompactor {
 
     private static final long SMALLEST_SPAN_ROWS = 1000;
 
-    /** A round that has started and is not published. Its weight is the heap that it may take. */
-    private record Round(List<Backlog.Batch> batches, long weight, Draft draft, CompletableFuture<Span> merged) {
+    /** What a round merges. Its weight is the heap that this may take. */
+    private record Work(List<Backlog.Batch> batches, Schemas schemas, long weight) {
+        List<Span> spans() {
+            return Lists.transform(batches, Backlog.Batch::span);
+        }
+    }
+
+    /** A round that has started and is not published. */
+    private record Round(Work work, int failures, Draft draft, CompletableFuture<Span> merged) {
         Stream<Change> changes() {
             return Stream.of(
                     new Change.Compacted(merged.resultNow()),
-                    new Change.Condemn(batches.stream()
+                    new Change.Condemn(work.batches().stream()
                             .flatMap(batch -> batch.objects().stream())
                             .toList()));
         }
@@ -76,6 +83,7 @@ public final class ChangeCompactor {
         while (start(schedule.due())) {
             // A backlog makes several rounds due at once.
         }
+        retryFailed();
         if (publish()) {
             if (committer.state().paused()) {
                 mergePending();
@@ -103,35 +111,51 @@ public final class ChangeCompactor {
             return false;
         }
         MirrorState state = committer.state();
-        Iterable<Span> unpublished = Iterables.concat(
-                Lists.transform(rounds, round -> Lists.transform(round.batches(), Backlog.Batch::span)));
+        Iterable<Span> unpublished = Iterables.concat(Lists.transform(rounds, round -> round.work().spans()));
         Schemas schemas = Schemas.after(state, Iterables.concat(state.pending().values(), unpublished, spans));
-        Draft draft = committer.draft();
         schedule.started(batches);
-        rounds.add(new Round(
-                batches,
-                weight,
+        rounds.add(launch(new Work(batches, schemas, weight), 0));
+        return true;
+    }
+
+    private Round launch(Work work, int failures) {
+        Draft draft = committer.draft();
+        return new Round(
+                work,
+                failures,
                 draft,
                 CompletableFuture.supplyAsync(
-                        () -> join(spans, schemas, stretches -> merger.rewriteAll(stretches, draft)),
-                        bench.environment().cpu())));
-        return true;
+                        () -> join(work.spans(), work.schemas(), stretches -> merger.rewriteAll(stretches, draft)),
+                        bench.environment().cpu()));
+    }
+
+    /** Starts failed rounds again, and throws the first failure. */
+    private void retryFailed() {
+        // A round that keeps failing holds the step up, so that its failure stays in the node's report.
+        rounds.stream()
+                .filter(round -> round.failures() > 1)
+                .forEach(round -> bench.join(round.merged().handle((_, _) -> "")));
+        List<Round> failed = rounds.stream()
+                .filter(round -> round.merged().isCompletedExceptionally())
+                .toList();
+        for (Round round : failed) {
+            round.draft().close();
+            rounds.set(rounds.indexOf(round), launch(round.work(), round.failures() + 1));
+        }
+        failed.forEach(round -> bench.join(round.merged()));
     }
 
     /** A round that is too heavy to have company keeps within the limits by itself. */
     private boolean hasRoomFor(long weight) {
         long merging = rounds.stream()
                 .filter(round -> !round.merged().isDone())
-                .mapToLong(Round::weight)
+                .mapToLong(round -> round.work().weight())
                 .sum();
         return rounds.isEmpty()
                 || (rounds.size() < ROUNDS_PER_TASK * limits.parallelism() && merging + weight <= limits.mergeBytes());
     }
 
     private boolean publish() {
-        if (!rounds.isEmpty() && rounds.getFirst().merged().isCompletedExceptionally()) {
-            abandon();
-        }
         List<Round> ready = rounds.stream()
                 .takeWhile(round -> round.merged().state() == Future.State.SUCCESS
                         && backlog.isServed(round.merged().resultNow()))
@@ -143,19 +167,6 @@ public final class ChangeCompactor {
         ready.forEach(round -> round.draft().close());
         rounds.subList(0, ready.size()).clear();
         return true;
-    }
-
-    /** Gives all batches back to be merged again, and throws the oldest round's failure. */
-    private void abandon() {
-        CompletableFuture<Span> failed = rounds.getFirst().merged();
-        while (!rounds.isEmpty()) {
-            bench.join(rounds.getLast().merged().handle((_, _) -> ""));
-            Round round = rounds.removeLast();
-            round.draft().close();
-            backlog.putBack(round.batches());
-        }
-        schedule.hurry();
-        bench.join(failed);
     }
 
     private void mergePending() {

@@ -62,7 +62,7 @@ final class RoundSchedule {
     }
 
     /** For one interval from now. */
-    void hurry() {
+    private void hurry() {
         calm.restart();
     }
 
