@@ -11,7 +11,6 @@ import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.keys.FileDirectory;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.RowFinder;
-import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Tiers;
@@ -103,53 +102,8 @@ public final class Applier {
                         Lists.newArrayList(Iterables.limit(state.pending().values(), 64)),
                         Span::rows)
                 .getFirst();
-        List<SegmentMerger.Stretch> stretches = Schemas.after(state, spans).stretches(spans);
-        try (Draft draft = committer.draft()) {
-            Map<Segment, List<DataFile>> copies = copyLiveRows(stretches, draft);
-            return publish(spans, bench.compute(stretches, stretch -> apply(state, stretch, copies)));
-        }
-    }
-
-    /** Writes each segment's surviving rows as new files that have only the table's columns. */
-    private Map<Segment, List<DataFile>> copyLiveRows(List<SegmentMerger.Stretch> stretches, Draft draft) {
-        List<Map.Entry<TableSchema, Segment>> segments = stretches.stream()
-                .flatMap(stretch -> stretch.steps().stream()
-                        .filter(Segment.class::isInstance)
-                        .map(step -> Map.entry(stretch.table(), (Segment) step)))
-                .toList();
-        Map<Segment, List<DataFile>> copies = new ConcurrentHashMap<>();
-        bench.compute(
-                Tiers.within(
-                        bench.limits().packedBytes(),
-                        segments,
-                        entry -> entry.getValue().file().length()),
-                task -> {
-                    Inputs inputs = new Inputs(
-                            bench, task.stream().map(entry -> entry.getValue().file()));
-                    Outputs outputs = new Outputs(bench, draft::nextKey);
-                    for (Map.Entry<TableSchema, Segment> entry : task) {
-                        TableSchema table = entry.getKey();
-                        Segment segment = entry.getValue();
-                        Deletes dead = Deletes.of(keys.outline(table, segment).dead());
-                        Rewrite job = new Rewrite(
-                                table, List.of(new TargetFile(1, segment.file(), dead, Lineage.of(segment))));
-                        copies.put(
-                                segment,
-                                job.run(
-                                                bench,
-                                                inputs,
-                                                vectors,
-                                                outputs,
-                                                (file, reader) -> keys.learn(table, file, reader))
-                                        .files());
-                    }
-                    outputs.finish();
-                    return task;
-                });
-        return copies;
-    }
-
-    private boolean publish(List<Span> spans, List<TableEdit> edits) {
+        List<TableEdit> edits =
+                bench.compute(Schemas.after(state, spans).stretches(spans), stretch -> apply(state, stretch));
         // While apply was paused, however briefly, these spans may have been merged into others.
         return commit(now -> now.paused()
                         || !spans.stream()
@@ -163,7 +117,7 @@ public final class Applier {
                         .toList());
     }
 
-    private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch, Map<Segment, List<DataFile>> copies) {
+    private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch) {
         TableSchema table = stretch.table();
         TableEdit edit = new TableEdit(state, table.id(), vectors);
         List<RowFinder.Sought> sought = new ArrayList<>();
@@ -180,8 +134,7 @@ public final class Applier {
                         sought.add(new RowFinder.Sought(
                                 file, RoaringBitmap.flip(outline.fresh().bitmap(), 0L, file.rows()), edit.nextId()));
                     }
-                    copies.getOrDefault(segment, List.of())
-                            .forEach(copy -> edit.add(copy, Mask.NONE, Lineage.of(segment)));
+                    edit.add(file, outline.dead(), Lineage.of(segment));
                 }
             }
         }
