@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables of many row groups and many rounds. The simulation covers faults, DDL and every type. */
 class ApplyTest {
@@ -60,6 +61,25 @@ class ApplyTest {
         mirror.restart();
         mirror.round();
 
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyABacklogIsCompactedBeforeTheIntervalEnds(boolean arrivesAtOnce) {
+        Orders orders = new Orders(1, Orders.Keying.ASCENDING, 12, 9);
+        TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
+        mirror.round();
+        for (int second = 1; second <= 8; second++) {
+            mirror.clock.sleep(Duration.ofSeconds(1));
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, 600, 6000, 0)));
+            if (!arrivesAtOnce || second == 8) {
+                mirror.worker.step(Duty.COMPACT_CHANGES);
+            }
+        }
+
+        assertThat(mirror.state().compacted().position()).isEqualTo(arrivesAtOnce ? 9 : 1);
+        mirror.round();
         assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
     }
 

@@ -59,8 +59,8 @@ public final class Settings {
             duration("capture.interval", "250ms", "How often a batch is published while commits arrive.");
 
     // Apply
-    public static final Setting<Duration> APPLY_INTERVAL =
-            duration("apply.interval", "10s", "How often the target tables move.");
+    public static final Setting<Duration> APPLY_INTERVAL = duration(
+            "apply.interval", "10s", "How often the target tables move. They move sooner while the mirror catches up.");
     public static final Setting<Duration> CHANGES_RETENTION =
             duration("changes.retention", "7d", "How long applied changes stay in the feed.");
     public static final Setting<Duration> TABLES_RETENTION = duration(

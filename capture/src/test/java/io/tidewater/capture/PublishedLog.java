@@ -57,7 +57,7 @@ final class PublishedLog {
             assertThat(entry.after()).isEqualTo(previous.through());
             assertThat(entry.serveThrough()).isIn(batchEnds).isGreaterThanOrEqualTo(previous.serveThrough());
             assertThat(entry.totalRows()).isEqualTo(previous.totalRows() + entry.rows());
-            assertThat(entry.objects()).allMatch(object -> Metalog.epochOf(object) == link.epoch());
+            assertThat(entry.objects()).allMatch(object -> object.startsWith(Metalog.epochPrefix(link.epoch())));
             follow(entry);
             entries.add(entry);
             previous = entry;

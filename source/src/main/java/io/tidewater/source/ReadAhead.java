@@ -5,30 +5,33 @@ import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Entry;
 import io.tidewater.source.commitlog.LogRecord;
 import io.tidewater.source.storage.RowBatch.Span;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the log a stretch at a time. Loading and decompressing are over half of the work of capture's one reading
- * thread, so in a backlog another thread does them for the next stretch.
+ * thread, so in a backlog other threads do them for the next few stretches.
  */
 final class ReadAhead {
-    private static final int STRETCH_BYTES = 8 << 20;
+    private static final int STRETCH_BYTES = 4 << 20;
+    private static final int STRETCHES_AHEAD = 6;
     /** So that a run of entries without changes is bounded too. */
     private static final int LEAST_ENTRY_BYTES = 1024;
 
     /** A block, with its changes if they are decompressed already. */
     static final class OpenBlock {
         private final Block block;
-        private final byte @Nullable [] plain;
+        private byte @Nullable [] plain;
 
-        private OpenBlock(Block block, boolean decompress) {
+        private OpenBlock(Block block) {
             this.block = block;
-            this.plain = decompress ? block.decompress() : null;
         }
 
         List<LogRecord> records() {
@@ -42,36 +45,62 @@ final class ReadAhead {
 
     record Loaded(long index, Entry entry, List<OpenBlock> blocks) {}
 
-    private record Stretch(List<Loaded> entries, boolean full) {}
+    private record Stretch(List<Loaded> entries, long bytes) {
+        boolean isFull() {
+            return bytes >= STRETCH_BYTES;
+        }
+
+        /** Nothing is read beyond huge rows until they have been passed on, which bounds the memory. */
+        boolean isHuge() {
+            return bytes > 4 * STRETCH_BYTES;
+        }
+
+        Stretch decompressed() {
+            if (!isHuge()) {
+                entries.forEach(loaded -> loaded.blocks().forEach(open -> open.plain = open.block.decompress()));
+            }
+            return this;
+        }
+    }
 
     private final LogReader reader;
-    private @Nullable CompletableFuture<Stretch> ahead;
+    private final Queue<CompletableFuture<Stretch>> ahead = new ArrayDeque<>();
+    private CompletableFuture<Stretch> lastLoad = CompletableFuture.completedFuture(new Stretch(List.of(), 0));
 
     ReadAhead(LogReader reader) {
         this.reader = reader;
     }
 
-    /** The next entries, or none if no further one was complete at some moment since the call before. */
+    /** The next entries. It may return none although some have just arrived. */
     List<Loaded> next() {
-        Stretch stretch = ahead == null ? load(false) : ahead.join();
-        ahead = stretch.full() ? CompletableFuture.supplyAsync(() -> load(true), Environment.SYSTEM.cpu()) : null;
+        Stretch stretch = ahead.isEmpty() ? load() : ahead.remove().join();
+        Executor helpers = Environment.SYSTEM.cpu();
+        if (ahead.isEmpty()) {
+            lastLoad = CompletableFuture.completedFuture(stretch);
+        }
+        while (stretch.isFull() && !stretch.isHuge() && ahead.size() < STRETCHES_AHEAD) {
+            lastLoad = lastLoad.thenApplyAsync(
+                    before -> before.isHuge() ? new Stretch(List.of(), before.bytes()) : load(), helpers);
+            ahead.add(lastLoad.thenApplyAsync(Stretch::decompressed, helpers));
+        }
         return stretch.entries();
     }
 
-    private Stretch load(boolean decompress) {
+    private Stretch load() {
         List<Loaded> entries = new ArrayList<>();
-        for (long bytes = 0; bytes < STRETCH_BYTES; bytes += LEAST_ENTRY_BYTES) {
+        long bytes = 0;
+        for (; bytes < STRETCH_BYTES; bytes += LEAST_ENTRY_BYTES) {
             Optional<LogReader.Indexed> next = reader.next();
             if (next.isEmpty()) {
-                return new Stretch(entries, false);
+                break;
             }
             List<OpenBlock> blocks = new ArrayList<>();
             for (Block block : next.get().entry() instanceof Entry.Batch batch ? batch.blocks() : List.<Block>of()) {
                 bytes += block.plainBytes();
-                blocks.add(new OpenBlock(block, decompress && bytes <= 2 * STRETCH_BYTES));
+                blocks.add(new OpenBlock(block));
             }
             entries.add(new Loaded(next.get().index(), next.get().entry(), blocks));
         }
-        return new Stretch(entries, true);
+        return new Stretch(entries, bytes);
     }
 }

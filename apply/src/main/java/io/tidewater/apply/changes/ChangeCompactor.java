@@ -111,7 +111,8 @@ public final class ChangeCompactor {
             return false;
         }
         MirrorState state = committer.state();
-        Iterable<Span> unpublished = Iterables.concat(Lists.transform(rounds, round -> round.work().spans()));
+        Iterable<Span> unpublished =
+                Iterables.concat(Lists.transform(rounds, round -> round.work().spans()));
         Schemas schemas = Schemas.after(state, Iterables.concat(state.pending().values(), unpublished, spans));
         schedule.started(batches);
         rounds.add(launch(new Work(batches, schemas, weight), 0));

@@ -1,8 +1,5 @@
 package io.tidewater.table.key;
 
-import io.tidewater.table.vector.Mask;
-import org.roaringbitmap.RoaringBitmap;
-
 /**
  * Finds the rows that later changes replace. Both sides are sorted, may repeat keys, and are advanced by galloping, so
  * the cost is that of the smaller side times the logarithm of the ratio of their sizes.
@@ -78,13 +75,6 @@ public final class KeyIntersection {
             low = words[middle] < target ? middle : low;
         }
         return low + 1;
-    }
-
-    /** The rows that the probes hide, numbered from {@code firstRow}. */
-    public static Mask hiddenRows(Keys rows, int firstRow, Keys probes) {
-        RoaringBitmap hidden = new RoaringBitmap();
-        forEachMatch(rows, probes, (row, _) -> hidden.add(firstRow + row));
-        return Mask.wrap(hidden);
     }
 
     /** The first row after {@code below}, whose key is below the target, that is not below the target. */

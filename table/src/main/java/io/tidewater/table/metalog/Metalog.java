@@ -26,10 +26,6 @@ public final class Metalog {
         return OBJECT_PREFIX + padded(epoch) + "/";
     }
 
-    public static long epochOf(String objectKey) {
-        return Long.parseLong(objectKey, OBJECT_PREFIX.length(), objectKey.lastIndexOf('/'), 10);
-    }
-
     private static String padded(long number) {
         return Strings.padStart(Long.toString(number), 19, '0');
     }

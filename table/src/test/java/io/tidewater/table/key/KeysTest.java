@@ -10,7 +10,6 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.Values;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,16 +103,17 @@ class KeysTest {
         Set<Integer> wanted = new TreeSet<>(sample.order());
         Arrays.stream(probes).forEach(wanted::add);
 
-        Mask hidden = KeyIntersection.hiddenRows(all.take(rows), 100, all.take(probes));
+        IntStream.Builder hidden = IntStream.builder();
+        KeyIntersection.forEachMatch(all.take(rows), all.take(probes), (row, _) -> hidden.add(row));
 
-        assertThat(hidden)
-                .isEqualTo(Mask.of(IntStream.range(0, rows.length)
+        int[] hiddenRows = hidden.build().toArray();
+        assertThat(hiddenRows)
+                .isEqualTo(IntStream.range(0, rows.length)
                         .filter(i -> wanted.contains(rows[i]))
-                        .map(i -> i + 100)
-                        .toArray()));
+                        .toArray());
         assertThat(KeyOrder.union(List.of(all.take(probes), all.take(probes))).size())
                 .isEqualTo(wanted.size());
-        assertThat(hidden.isEmpty() || all.take(probes).anyIn(KeyRange.of(all.take(rows))))
+        assertThat((hiddenRows.length == 0) || all.take(probes).anyIn(KeyRange.of(all.take(rows))))
                 .isTrue();
     }
 
