@@ -34,6 +34,7 @@ public final class ChangeCompactor {
     /** Rounds that wait for an older one, or for query nodes, take little memory. */
     private static final int ROUNDS_PER_TASK = 4;
 
+    private static final int PASSES_IN_RETRY = 6;
     private static final long SMALLEST_SPAN_ROWS = 1000;
 
     /** What a round merges. Its weight is the heap that this may take. */
@@ -120,13 +121,18 @@ public final class ChangeCompactor {
     }
 
     private Round launch(Work work, int failures) {
+        // After an outage, a whole backlog waits for the round that it caught.
+        long passBytes = limits.taskBytes() / (failures == 0 ? 1 : PASSES_IN_RETRY);
         Draft draft = committer.draft();
         return new Round(
                 work,
                 failures,
                 draft,
                 CompletableFuture.supplyAsync(
-                        () -> join(work.spans(), work.schemas(), stretches -> merger.rewriteAll(stretches, draft)),
+                        () -> join(
+                                work.spans(),
+                                work.schemas(),
+                                stretches -> merger.rewriteAll(stretches, draft, passBytes)),
                         bench.environment().cpu()));
     }
 

@@ -67,14 +67,18 @@ public final class SegmentMerger {
         this.keys = keys;
     }
 
-    /** Copies every segment, so that nothing of the objects that capture wrote is needed afterwards. */
-    public List<List<Step>> rewriteAll(List<Stretch> stretches, Draft draft) {
-        return merge(stretches, draft, true);
+    /**
+     * Copies every segment, so that nothing of the objects that capture wrote is needed afterwards.
+     *
+     * @param passBytes the heap for one pass; less makes more passes, which run side by side and write smaller files
+     */
+    public List<List<Step>> rewriteAll(List<Stretch> stretches, Draft draft, long passBytes) {
+        return merge(stretches, draft, true, passBytes);
     }
 
     /** Leaves alone the segments that are large or have no small neighbour. */
     public List<List<Step>> rewriteSmall(List<Stretch> stretches, Draft draft) {
-        return merge(stretches, draft, false);
+        return merge(stretches, draft, false, bench.limits().taskBytes());
     }
 
     /** A file that is being written takes up to three times its size. */
@@ -86,10 +90,10 @@ public final class SegmentMerger {
         return Inputs.fetchedBytes(segment.file()) + Inputs.openBytes(segment.file());
     }
 
-    private List<List<Step>> merge(List<Stretch> stretches, Draft draft, boolean all) {
+    private List<List<Step>> merge(List<Stretch> stretches, Draft draft, boolean all, long passBytes) {
         List<Pass> passes = IntStream.range(0, stretches.size())
                 .boxed()
-                .flatMap(i -> plan(i, stretches.get(i), all).stream())
+                .flatMap(i -> plan(i, stretches.get(i), all, passBytes).stream())
                 .toList();
         // Light passes share a task, and so their requests and their pack.
         long share = bench.limits().taskBytes() / 8;
@@ -114,8 +118,7 @@ public final class SegmentMerger {
         return results;
     }
 
-    private List<Pass> plan(int index, Stretch stretch, boolean all) {
-        long budget = bench.limits().taskBytes();
+    private List<Pass> plan(int index, Stretch stretch, boolean all, long budget) {
         Predicate<Step> mergeable = step -> step instanceof Segment segment
                 && (all || segment.file().length() < bench.limits().settledBytes());
         return Tiers.within(budget, stretch.steps(), step -> mergeable.test(step) ? weight((Segment) step) : budget + 1)

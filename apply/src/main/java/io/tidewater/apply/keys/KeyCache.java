@@ -185,15 +185,21 @@ public final class KeyCache {
 
     /** The keys of each group. They are fetched a wave at a time, as the iterator is read. */
     public Iterator<KeySpans> spans(TableSchema table, List<Group> groups) {
-        List<List<Group>> waves = Tiers.within(
-                bench.limits().taskBytes(), groups, group -> group.file().groupBytes() / 2);
         return Iterators.concat(Iterators.transform(
-                waves.iterator(),
-                wave -> load(wave, KeyCache::name, KeySpans.class, group -> {
-                            groupsRead.increment();
-                            return remember(group, group.rows().readKeys(source(group.file()), table));
-                        })
-                        .iterator()));
+                waves(groups).iterator(), wave -> spansOfWave(table, wave).iterator()));
+    }
+
+    /** Cuts the groups into lists whose keys fit in memory together. */
+    List<List<Group>> waves(List<Group> groups) {
+        return Tiers.within(
+                bench.limits().taskBytes(), groups, group -> group.file().groupBytes() / 2);
+    }
+
+    List<KeySpans> spansOfWave(TableSchema table, List<Group> wave) {
+        return load(wave, KeyCache::name, KeySpans.class, group -> {
+            groupsRead.increment();
+            return remember(group, group.rows().readKeys(source(group.file()), table));
+        });
     }
 
     /** No lock is held while the store is asked, and threads are used only for what is missing. */

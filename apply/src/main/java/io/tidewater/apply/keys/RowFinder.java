@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
@@ -35,6 +36,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class RowFinder {
     private static final int PAGES_AT_ONCE = 256;
+    private static final int GROUPS_PER_TASK = 8;
 
     /** The keys in some rows of a file, to be found in the files whose ids are below {@code beforeId}. */
     public record Sought(DataFile file, RoaringBitmap rows, long beforeId) {}
@@ -43,6 +45,32 @@ public final class RowFinder {
 
     /** Consecutive rows of a file that have the keys in consecutive rows of the probes with this index. */
     private record Hit(long fileId, int row, int probes, int probeRow, int count) {}
+
+    /** The rows that a search has found, by file id. Only a search that goes on to key runs needs each hit. */
+    private final class Findings {
+        final Map<Long, RoaringBitmap> rows;
+        final List<Hit> hits = new ArrayList<>();
+
+        Findings(Map<Long, RoaringBitmap> rows) {
+            this.rows = rows;
+        }
+
+        void add(Hit hit) {
+            rowsOf(hit.fileId()).add(hit.row(), (long) hit.row() + hit.count());
+            if (!directory.keyRuns().isEmpty()) {
+                hits.add(hit);
+            }
+        }
+
+        void addAll(Findings other) {
+            other.rows.forEach((fileId, found) -> rowsOf(fileId).or(found));
+            hits.addAll(other.hits);
+        }
+
+        private RoaringBitmap rowsOf(long fileId) {
+            return rows.computeIfAbsent(fileId, _ -> new RoaringBitmap());
+        }
+    }
 
     private final Workbench bench;
     private final KeyCache cache;
@@ -97,24 +125,17 @@ public final class RowFinder {
     }
 
     private void search(List<Probes> batch, Map<Long, RoaringBitmap> found) {
-        List<Hit> hits = new ArrayList<>();
-        Consumer<Hit> note = hit -> {
-            found.computeIfAbsent(hit.fileId(), _ -> new RoaringBitmap())
-                    .add(hit.row(), (long) hit.row() + hit.count());
-            if (!directory.keyRuns().isEmpty()) {
-                hits.add(hit);
-            }
-        };
-        searchFiles(batch, note);
+        Findings findings = new Findings(found);
+        searchFiles(batch, findings);
         List<Probes> missing = batch;
         for (KeyRun run : directory.keyRuns()) {
-            missing = withoutLive(missing, hits);
-            hits.clear();
-            searchRun(run, missing, note);
+            missing = withoutLive(missing, findings.hits);
+            findings.hits.clear();
+            searchRun(run, missing, findings::add);
         }
     }
 
-    private void searchFiles(List<Probes> batch, Consumer<Hit> note) {
+    private void searchFiles(List<Probes> batch, Findings findings) {
         List<TargetFile> candidates = directory
                 .candidates(files, range -> mayMatch(batch, 0, range))
                 .filter(file -> mayMatch(batch, file.id(), file.file().keys()))
@@ -126,10 +147,18 @@ public final class RowFinder {
                 .filter(group ->
                         mayMatch(batch, fileId.applyAsLong(group), group.rows().keys()))
                 .toList();
-        Iterator<KeySpans> all = cache.spans(table, groups);
-        for (KeyCache.Group group : groups) {
-            long id = fileId.applyAsLong(group);
-            match(all.next(), _ -> id, batch, note);
+        for (List<KeyCache.Group> wave : cache.waves(groups)) {
+            List<KeySpans> spans = cache.spansOfWave(table, wave);
+            List<Integer> indexes = IntStream.range(0, wave.size()).boxed().toList();
+            bench.compute(Lists.partition(indexes, GROUPS_PER_TASK), task -> {
+                        Findings part = new Findings(new TreeMap<>());
+                        for (int index : task) {
+                            long id = fileId.applyAsLong(wave.get(index));
+                            match(spans.get(index), _ -> id, batch, part::add);
+                        }
+                        return part;
+                    })
+                    .forEach(findings::addAll);
         }
     }
 
