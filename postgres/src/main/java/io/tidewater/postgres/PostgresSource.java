@@ -193,6 +193,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     @Override
     public void published(SourceCursor cursor) {
         Bookmark bookmark = Bookmark.of(cursor);
+        if (!complete && bookmark.complete()) {
+            LOG.info("The store holds the whole first copy");
+        }
         complete = bookmark.complete();
         catalogs.sweepBefore(bookmark.catalog());
         Follower current = follower;

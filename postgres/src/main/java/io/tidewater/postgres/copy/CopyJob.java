@@ -3,6 +3,7 @@ package io.tidewater.postgres.copy;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Tasks;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.SourceTable;
 import java.time.Duration;
@@ -10,10 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Reads one table at one snapshot, on threads of its own, into a bounded queue.
@@ -23,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
  * changes, so the snapshot must.
  */
 final class CopyJob {
-    private static final int QUEUED_BUNDLES = 64;
+    private static final long QUEUED_BYTES_PER_WORKER = 5 << 20;
+    private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 32;
     private static final Duration WRITER_POLL = Duration.ofMillis(20);
     private static final String WRITERS = """
             SELECT DISTINCT virtualtransaction FROM pg_locks
@@ -32,44 +32,85 @@ final class CopyJob {
               AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
             """;
 
-    /** What the job found once it had its snapshot. */
-    record Plan(CopySnapshot snapshot, long layout, List<PageRange> ranges) {}
+    /**
+     * What the job found once it had its snapshot.
+     *
+     * @param latecomers rows that come before those of the ranges
+     */
+    record Plan(CopySnapshot snapshot, long layout, List<PageRange> ranges, Optional<RowBundle> latecomers) {}
 
-    /** The table is no longer as the log last described it, or its rows have moved since an earlier attempt. */
+    /** The table is no longer as the log last described it, or what an earlier attempt copied cannot be continued. */
     static final class Outdated extends RuntimeException {}
 
-    final BlockingQueue<RowBundle> bundles = new ArrayBlockingQueue<>(QUEUED_BUNDLES);
+    final OrderedBundles bundles;
     final CompletableFuture<Plan> plan = new CompletableFuture<>();
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
 
+    private final long createdNanos = System.nanoTime();
+    private final Link link;
     private final MirroredTable table;
     private final CopyProgress earlier;
+    private final int workers;
     private final RateLimiter rowsPerSecond;
-    private final Thread thread;
+    private final CompletableFuture<TableReader> turn = new CompletableFuture<>();
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("postgres-copy").unstarted(this::run);
 
-    CopyJob(Link link, TableReader reader, MirroredTable table, CopyProgress earlier, RateLimiter rowsPerSecond) {
+    CopyJob(Link link, MirroredTable table, CopyProgress earlier, int workers, RateLimiter rowsPerSecond) {
+        this.link = link;
         this.table = table;
         this.earlier = earlier;
+        this.workers = workers;
         this.rowsPerSecond = rowsPerSecond;
-        this.thread = Thread.ofPlatform().daemon().name("postgres-copy").unstarted(() -> {
-            try {
-                copy(link, reader);
-                done.complete(true);
-            } catch (Throwable e) {
-                done.completeExceptionally(e);
-            }
-        });
+        this.bundles = new OrderedBundles(Math.min(MAX_QUEUED_BYTES, workers * QUEUED_BYTES_PER_WORKER));
     }
 
+    /** Takes the snapshot, and then waits for {@link #readWith}. */
     void start() {
         thread.start();
     }
 
-    void interrupt() {
-        thread.interrupt();
+    /** The reader is this job's until it is done. */
+    void readWith(TableReader reader) {
+        turn.complete(reader);
     }
 
-    private void copy(Link link, TableReader reader) {
+    boolean isOlderThan(Duration age) {
+        return System.nanoTime() - createdNanos > age.toNanos();
+    }
+
+    boolean hasRead() {
+        return done.state() == Future.State.SUCCESS;
+    }
+
+    /** Whether it has left its reader in the middle of a table, or may still do so. */
+    boolean holdsReader() {
+        return turn.isDone() && !hasRead();
+    }
+
+    /** Ends the job, and returns its connection if that can serve another. */
+    Optional<Link> end() {
+        if (hasRead()) {
+            return Optional.of(link);
+        }
+        thread.interrupt();
+        link.close();
+        return Optional.empty();
+    }
+
+    private void run() {
+        try {
+            Plan found = makePlan();
+            plan.complete(found);
+            Tasks.await(turn).read(found.snapshot().name(), table, found.ranges(), this::enqueue);
+            link.run("COMMIT");
+            done.complete(true);
+        } catch (Throwable e) {
+            done.completeExceptionally(e);
+        }
+    }
+
+    private Plan makePlan() {
         SourceTable source = table.source();
         awaitWriters(link, source);
         // The lock comes before the snapshot, which would see a table that was rewritten after it as empty.
@@ -86,16 +127,18 @@ final class CopyJob {
         if (!SourceTable.describe(link, source.oid()).equals(Optional.of(source))) {
             throw new Outdated();
         }
-        List<PageRange> all = PageRange.of(link, source);
-        long layout = PageRange.layoutOf(all);
+        List<Leaf> leaves = Leaf.of(link, source);
+        long layout = Leaf.layoutOf(leaves);
         if (earlier.hasRows() && earlier.layout() != layout) {
             throw new Outdated();
         }
-        List<PageRange> remaining =
-                all.stream().filter(range -> !earlier.holds(range)).toList();
-        plan.complete(new Plan(snapshot, layout, remaining));
-        reader.read(snapshot.name(), table, remaining, this::enqueue);
-        link.run("COMMIT");
+        return new Plan(
+                snapshot,
+                layout,
+                PageRange.from(earlier.next(), leaves, workers),
+                earlier.hasRows() && table.schema().hasRowId()
+                        ? Optional.of(Latecomers.read(link, snapshot, table, leaves, earlier))
+                        : Optional.empty());
     }
 
     private static void awaitWriters(Link link, SourceTable source) {
@@ -109,10 +152,6 @@ final class CopyJob {
 
     private void enqueue(RowBundle bundle) {
         rowsPerSecond.acquire(Math.max(1, bundle.rows()));
-        try {
-            bundles.put(bundle);
-        } catch (InterruptedException _) {
-            throw new CancellationException();
-        }
+        bundles.put(bundle);
     }
 }

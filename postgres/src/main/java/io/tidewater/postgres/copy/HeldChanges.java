@@ -1,5 +1,11 @@
 package io.tidewater.postgres.copy;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.tidewater.base.UserError;
 import io.tidewater.table.row.Operation;
 import java.io.BufferedInputStream;
@@ -7,7 +13,8 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +27,7 @@ final class HeldChanges implements AutoCloseable {
     record Change(int transaction, @Nullable Operation operation, byte[] row) {}
 
     private final Path file;
+    private final FileChannel channel;
     private final DataOutputStream out;
     private @Nullable DataInputStream in;
     private long unread;
@@ -27,7 +35,9 @@ final class HeldChanges implements AutoCloseable {
     HeldChanges(Path file) {
         this.file = file;
         try {
-            out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES));
+            // On Unix this unlinks the file at once, so that a crash leaves nothing behind.
+            channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
+            out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
         } catch (IOException e) {
             throw failed(e);
         }
@@ -52,8 +62,9 @@ final class HeldChanges implements AutoCloseable {
     Change next() {
         try {
             if (in == null) {
-                out.close();
-                in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
+                out.flush();
+                in = new DataInputStream(
+                        new BufferedInputStream(Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
             }
             int transaction = in.readInt();
             int code = in.readByte();
@@ -68,9 +79,8 @@ final class HeldChanges implements AutoCloseable {
 
     @Override
     public void close() {
-        try (out;
-                var _ = in) {
-            Files.deleteIfExists(file);
+        try {
+            channel.close();
         } catch (IOException e) {
             throw failed(e);
         }

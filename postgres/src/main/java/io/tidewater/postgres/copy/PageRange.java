@@ -1,46 +1,46 @@
 package io.tidewater.postgres.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.tables.SourceTable;
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * The rows on some pages of a table or partition.
- *
- * @param relation its quoted name
- * @param file changes whenever rows move to other pages without being updated
- */
-record PageRange(long leaf, String relation, long file, long firstPage, long endPage) {
-    /** 8 MB: small enough that ranges read side by side stay neighbours in the mirror's files. */
-    private static final long PAGES = 1024;
+/** The rows of a table or partition from one place up to another. */
+record PageRange(Leaf leaf, Place first, Place end) {
+    /** 4 MB, large values included. A worker holds about so much while the ranges before its own are being read. */
+    private static final long MAX_PAGES = 512;
 
-    /** All pages of the table, in a fixed order. Every leaf has at least one range. */
-    static List<PageRange> of(Link link, SourceTable table) {
-        return link.query(
-                """
-                SELECT leaf, leaf::oid::regclass::text, pg_relation_filenode(leaf::oid)::bigint, page
-                FROM unnest(?::bigint[]) leaf, generate_series(0, pg_relation_size(leaf::oid) / current_setting('block_size')::int, ?) page
-                ORDER BY 1, 4
-                """,
-                row -> new PageRange(
-                        row.getLong(1), row.getString(2), row.getLong(3), row.getLong(4), row.getLong(4) + PAGES),
-                table.leaves().stream().mapToLong(Long::longValue).toArray(),
-                PAGES);
+    /** Below this, a query costs more than sharing the work saves. */
+    private static final long MIN_PAGES = 32;
+
+    /** The places from {@code start} on, in order and cut so that even a small table keeps all workers busy. */
+    static List<PageRange> from(Place start, List<Leaf> leaves, int workers) {
+        List<PageRange> ranges = new ArrayList<>();
+        for (Leaf leaf : leaves) {
+            if (leaf.oid() < start.leaf()) {
+                continue;
+            }
+            long size = Math.max(1, leaf.pages() + leaf.toastPages());
+            long step =
+                    Math.max(1, Math.clamp(Math.ceilDiv(size, workers), MIN_PAGES, MAX_PAGES) * leaf.pages() / size);
+            for (Place first = leaf.oid() == start.leaf() ? start : leaf.place(0); first.page() < leaf.pages(); ) {
+                Place end = leaf.place(Math.min(first.page() + step, leaf.pages()));
+                ranges.add(new PageRange(leaf, first, end));
+                first = end;
+            }
+        }
+        return ranges;
     }
 
-    /** Tells whether the ranges of an earlier attempt still mean the same rows. */
-    static long layoutOf(List<PageRange> ranges) {
-        return Hashing.sha256()
-                .hashString(
-                        ranges.stream()
-                                .map(range -> range.leaf() + ":" + range.file())
-                                .distinct()
-                                .toList()
-                                .toString(),
-                        UTF_8)
-                .asLong();
+    /** The places before {@code end}, one range for each leaf. */
+    static List<PageRange> before(Place end, List<Leaf> leaves) {
+        return leaves.stream()
+                .filter(leaf -> leaf.oid() <= end.leaf())
+                .map(leaf ->
+                        new PageRange(leaf, leaf.place(0), leaf.oid() == end.leaf() ? end : leaf.place(leaf.pages())))
+                .toList();
+    }
+
+    /** What follows FROM in a query of these rows. */
+    String sql() {
+        return "ONLY %s WHERE ctid >= %s AND ctid < %s".formatted(leaf.relation(), first.tid(), end.tid());
     }
 }

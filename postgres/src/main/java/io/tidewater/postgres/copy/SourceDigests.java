@@ -84,11 +84,15 @@ public final class SourceDigests implements AutoCloseable {
         var schema = new TableSchema(0, 1, full.namespace(), full.name(), full.sourceColumns(), List.of());
         var total = new AtomicReference<>(RowDigest.EMPTY);
         var plain = new MirroredTable(table.source(), schema, false, table.textColumns());
-        reader.read(snapshot, plain, PageRange.of(link, table.source()), bundle -> {
-            RowDigest[] sum = {RowDigest.EMPTY};
-            bundle.forEach((bytes, offset, _) -> sum[0] = sum[0].plus(RowDigest.of(schema, bytes, offset)));
-            total.accumulateAndGet(sum[0], RowDigest::plus);
-        });
+        reader.read(
+                snapshot,
+                plain,
+                PageRange.from(Place.START, Leaf.of(link, table.source()), reader.workers()),
+                bundle -> {
+                    RowDigest[] sum = {RowDigest.EMPTY};
+                    bundle.forEach((bytes, offset, _) -> sum[0] = sum[0].plus(RowDigest.of(schema, bytes, offset)));
+                    total.accumulateAndGet(sum[0], RowDigest::plus);
+                });
         return requireNonNull(total.get());
     }
 

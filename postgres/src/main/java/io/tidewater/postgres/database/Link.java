@@ -1,5 +1,7 @@
 package io.tidewater.postgres.database;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -31,6 +33,18 @@ public final class Link implements AutoCloseable {
         try (var statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.execute(sql);
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    /** The one row of a query that may hold users' names. */
+    public <T> T oneVerbatim(String sql, RowMapper<T> mapper) {
+        try (var statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            ResultSet rows = statement.executeQuery(sql);
+            checkState(rows.next(), "No row for %s", sql);
+            return mapper.map(rows);
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }

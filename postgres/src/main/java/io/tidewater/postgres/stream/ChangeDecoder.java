@@ -45,7 +45,7 @@ public final class ChangeDecoder {
         this.announce = announce;
         this.noticePrefix = noticePrefix;
         this.toMirror = (table, operation, row) -> outlet.row(table, operation, row.buffer(), 0, row.length());
-        this.toCopy = (_, operation, row) -> hold(operation, row);
+        this.toCopy = this::hold;
     }
 
     /** @param published whether the mirror has this transaction, so that only a resumed copy still needs it */
@@ -133,7 +133,7 @@ public final class ChangeDecoder {
             if (!leaves.containsAll(table.source().leaves())) {
                 catalog.copyAgain(table, "a partition was truncated");
             } else if (catalog.isPending(table)) {
-                copier.hold(transaction, null, new byte[0], 0);
+                copier.hold(table, transaction, null, new byte[0], 0);
             } else {
                 outlet.truncate(table);
             }
@@ -144,8 +144,8 @@ public final class ChangeDecoder {
         return catalog.isPending(table) ? copier.holds(table, startOfCommit) : !alreadyPublished;
     }
 
-    private boolean hold(Operation operation, RowWriter row) {
-        copier.hold(transaction, operation, row.buffer(), row.length());
+    private boolean hold(MirroredTable table, Operation operation, RowWriter row) {
+        copier.hold(table, transaction, operation, row.buffer(), row.length());
         return true;
     }
 

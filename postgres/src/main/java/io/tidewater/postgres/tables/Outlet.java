@@ -128,7 +128,12 @@ public final class Outlet {
         }
     }
 
-    boolean indexesRows(MirroredTable table) {
+    /** Indexes the rows of a table without a key from now on. Returns false if it has a key, or they were already. */
+    public boolean startIndexing(MirroredTable table) {
+        return index.cover(table);
+    }
+
+    public boolean indexesRows(MirroredTable table) {
         return index.covers(table);
     }
 

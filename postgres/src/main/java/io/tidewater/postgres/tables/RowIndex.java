@@ -62,6 +62,11 @@ public final class RowIndex implements AutoCloseable {
         return table.schema().hasRowId() && coveredOids.contains(table.source().oid());
     }
 
+    /** Returns whether that is news. */
+    boolean cover(MirroredTable table) {
+        return table.schema().hasRowId() && coveredOids.add(table.source().oid());
+    }
+
     /** Adds all rows that the table has in a snapshot of the mirror. */
     public void load(MirroredTable table, Snapshot mirror) {
         List<Column> columns = table.schema().columns();
@@ -94,7 +99,7 @@ public final class RowIndex implements AutoCloseable {
 
     /** Takes out one row with this content, and returns its id. */
     OptionalLong remove(MirroredTable table, byte[] row, int offset, int length) {
-        if (coveredOids.add(table.source().oid())) {
+        if (cover(table)) {
             throw new ResumeRequest("rows are deleted from %s, which has no key, so its rows are being indexed"
                     .formatted(table.source()));
         }

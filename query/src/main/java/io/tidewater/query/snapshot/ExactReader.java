@@ -100,7 +100,10 @@ public final class ExactReader {
         Scan.Cursor cursor = pass.cursor();
         RowDigest digest = RowDigest.EMPTY;
         for (Batch batch; (batch = cursor.next()) != null; ) {
-            digest = digest.plus(RowDigest.of(new RowBlock(batch.columns())));
+            digest = digest.plus(
+                    batch.columns().isEmpty()
+                            ? new RowDigest(batch.size(), 0)
+                            : RowDigest.of(new RowBlock(batch.columns())));
         }
         return digest;
     }

@@ -1,0 +1,149 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.postgres.copy.CopyProgress;
+import io.tidewater.testkit.Eventually;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of tables without a key across crashes, and of many tables at once. */
+class CopyTest extends OnEachVersion {
+    private static final int ROWS = 30_000;
+
+    /** Full of duplicates, with room on its first pages. */
+    private static final String LOG_TABLE = """
+            CREATE TABLE "log?" AS SELECT i %% 10 AS n, repeat('x', 100) AS note FROM generate_series(1, %d) i;
+            DELETE FROM "log?" WHERE ctid < '(20,0)' AND n = 0""".formatted(ROWS);
+
+    @Test
+    void aKeylessTableThatOnlyGrowsGoesOnAfterEachCrash() throws IOException, SQLException {
+        int id = crashDuringCopy();
+        for (int round = 0; round < 2; round++) {
+            rig.reconnect(); // A new session looks for free space from the table's start.
+            assertThat(rig.query("INSERT INTO \"log?\" VALUES (1, repeat('x', 100)) RETURNING ctid < '(20,0)'"))
+                    .as("the new row lies among the copied ones")
+                    .containsExactly("t");
+            rig.startCapture();
+            awaitPublishedRows();
+            rig.stopCapture();
+        }
+        rig.sql("INSERT INTO \"log?\" SELECT 2, 'appended' FROM generate_series(1, 500)");
+        finishCopy();
+
+        assertThat(rig.assertMirrored().tables().getFirst().id()).isEqualTo(id);
+        assertThat(rig.report().gauge("copied_rows_total").orElseThrow()).isLessThan(ROWS - 5000);
+    }
+
+    /** A delete and an insert leave the count as it was. */
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE \"log?\" SET n = -1 WHERE ctid = '(0,1)'", "VACUUM FULL \"log?\""})
+    void aKeylessTableWhoseCopiedRowsChangedStartsOver(String change) throws IOException {
+        int id = crashDuringCopy();
+        rig.sql(change);
+        finishCopy();
+
+        assertThat(rig.assertMirrored().tables().getFirst().id()).isGreaterThan(id);
+    }
+
+    @Test
+    void aRowOfATransactionThatWasOpenDuringTheFirstAttemptIsNotMissed() throws IOException, SQLException {
+        rig.start();
+        try (Connection open = rig.connect()) {
+            open.createStatement().execute("BEGIN; SELECT pg_current_xact_id()");
+            rig.stopCapture();
+            crashDuringCopy();
+            open.createStatement().execute("INSERT INTO \"log?\" VALUES (-1, 'early transaction, late row'); COMMIT");
+        }
+        finishCopy();
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void tablesThatAreReadAheadKeepTheChangesThatReachThemMeanwhile() {
+        int tables = 30;
+        IntStream.range(0, tables)
+                .forEach(i -> rig.sql(
+                        "CREATE TABLE t%d (id int %s, n int); INSERT INTO t%1$d SELECT generate_series(1, 200), 0"
+                                .formatted(i, i % 3 == 0 ? "" : "PRIMARY KEY")));
+        rig.set("source.copy_rate", "4000");
+        rig.install();
+        rig.startCapture();
+        for (int round = 0; !rig.report().serving(); round++) {
+            for (int i = 0; i < tables; i++) {
+                rig.sql("UPDATE t%d SET n = n + 1 WHERE id = %d; INSERT INTO t%1$d VALUES (%d, 0)"
+                        .formatted(i, round % 200, 1000 + round));
+            }
+        }
+
+        rig.assertMirrored();
+    }
+
+    /** PostgreSQL could not see this deadlock, since the copy waits for the writer by polling. */
+    @Test
+    void aTableThatIsReadAheadDoesNotBlockTheWriterThatTheCopyWaitsFor() throws IOException, SQLException {
+        rig.start();
+        rig.stopCapture();
+        rig.sql(
+                "CREATE TABLE a AS SELECT 1 AS n",
+                "CREATE TABLE b AS SELECT 1 AS n",
+                "CREATE TABLE c AS SELECT 1 AS n");
+        try (Connection writer = rig.connect()) {
+            writer.createStatement().execute("BEGIN; INSERT INTO b VALUES (2)");
+            rig.startCapture();
+            rig.awaitProblem("Copying public.b: waiting");
+            writer.createStatement().execute("SET LOCAL lock_timeout = '60s'; ALTER TABLE c ADD m int; COMMIT");
+        }
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void tablesWithoutColumnsOrRowsOrWithMostlyLargeValuesAreCopied() {
+        rig.sql(
+                "CREATE TABLE bare (); INSERT INTO bare SELECT FROM generate_series(1, 3); CREATE TABLE hollow (n int) PARTITION BY LIST (n)",
+                "CREATE TABLE vacated AS SELECT 1 AS n; DELETE FROM vacated",
+                "CREATE TABLE heavy AS SELECT n, (SELECT string_agg(md5(n || '.' || i), '') FROM generate_series(1, 1000) i) FROM generate_series(1, 200) n");
+        rig.start();
+        rig.sql("DELETE FROM bare WHERE ctid = '(0,1)'; INSERT INTO bare SELECT FROM generate_series(1, 2)");
+
+        rig.assertDigestsMatch();
+    }
+
+    /** Returns the table's id in the mirror. */
+    private int crashDuringCopy() throws IOException {
+        rig.sql(LOG_TABLE, "VACUUM \"log?\"");
+        rig.set("source.copy_rate", "3000");
+        rig.install();
+        rig.startCapture();
+        awaitPublishedRows();
+        rig.stopCapture();
+        return rig.published().tables().getFirst().id();
+    }
+
+    private void awaitPublishedRows() {
+        long before = publishedRows();
+        Eventually.until("more rows are in the mirror", () -> {
+            rig.tick();
+            return publishedRows() > before + 1000;
+        });
+    }
+
+    private long publishedRows() {
+        return Bookmark.newestCursor(rig.config(), rig.store)
+                .flatMap(cursor -> Bookmark.of(cursor).copy())
+                .map(CopyProgress::rows)
+                .orElse(0L);
+    }
+
+    private void finishCopy() {
+        rig.set("source.copy_rate", "1000000");
+        rig.startCapture();
+    }
+}
