@@ -2,12 +2,15 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import io.tidewater.base.Json;
 import io.tidewater.testkit.TestMinio;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,22 +32,7 @@ class PostgresIT {
             postgres.client("pgbench", "-i", url);
             var traffic = CompletableFuture.supplyAsync(
                     () -> postgres.client("pgbench", "-n", "-c", "2", "-R", "300", "-t", "3000", url));
-            var up = new ProcessBuilder(
-                    TestCluster.ROOT.resolve("tidewater").toString(),
-                    "up",
-                    "--dir",
-                    folder.resolve("cluster").toString(),
-                    "--source",
-                    url,
-                    "--store",
-                    "s3://" + TestMinio.BUCKET + "/shop",
-                    "--apply-nodes",
-                    "1",
-                    "--query-nodes",
-                    "1");
-            up.environment().putAll(minio.variables());
-            assertThat(TestCluster.execute(up).succeeded().out())
-                    .contains("REPLICA IDENTITY FULL", "public.pgbench_history");
+            assertThat(run("up", folder, postgres, minio)).contains("REPLICA IDENTITY FULL", "public.pgbench_history");
 
             try (Connection live = cluster.mirror("live");
                     Connection source = cluster.source()) {
@@ -80,6 +68,37 @@ class PostgresIT {
                         .isEmpty();
             }
         }
+    }
+
+    /** Only answers are judged here, never times. */
+    @Test
+    void mirrorsKestrelIntoMinio(@TempDir Path folder) throws Exception {
+        try (var postgres = TestPostgres.start(15);
+                var minio = new TestMinio(folder);
+                var cluster = new TestCluster(folder.resolve("cluster"))) {
+            String out = run(
+                    "bench --keep --rate 100 --analysts 5 --start-rows 50k --tables 8 --warm-up 1s --duration 3s --seed 1",
+                    folder,
+                    postgres,
+                    minio);
+
+            JsonNode report = Json.MAPPER.readTree(out.lines().toList().getLast());
+            assertThat(report.get("missed_gates")).isEmpty();
+            assertThat(cluster.run("verify").succeeded().out())
+                    .doesNotContain("DIFFERENT")
+                    .contains("rows, equal");
+        }
+    }
+
+    private static String run(String command, Path folder, TestPostgres postgres, TestMinio minio) {
+        List<String> line =
+                new ArrayList<>(List.of(TestCluster.ROOT.resolve("tidewater").toString()));
+        line.addAll(Splitter.on(' ').splitToList(command + " --apply-nodes 1 --query-nodes 1"));
+        line.addAll(List.of("--dir", folder.resolve("cluster").toString()));
+        line.addAll(List.of("--source", postgres.url("postgres"), "--store", "s3://" + TestMinio.BUCKET + "/shop"));
+        var builder = new ProcessBuilder(line);
+        builder.environment().putAll(minio.variables());
+        return TestCluster.execute(builder).succeeded().out();
     }
 
     private static void changeBehindTheMirrorsBack(Connection source) throws SQLException {

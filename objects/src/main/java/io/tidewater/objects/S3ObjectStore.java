@@ -1,6 +1,9 @@
 package io.tidewater.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Throwables;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
@@ -13,9 +16,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import javax.net.ssl.TrustManager;
@@ -32,11 +38,21 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** An {@link ObjectStore} on any S3 service, the built-in one included. */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final int MAX_KEYS_PER_PAGE = 1000;
     private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
+    private static final int SENT_AT_ONCE_BYTES = 64 << 10;
+
+    /**
+     * Keys whose large upload has just failed. A service may answer the next one with 412 and hang up while the client
+     * is still sending, so that no attempt would ever learn that the first had landed.
+     */
+    private final Set<String> cutOff = Collections.newSetFromMap(
+            CacheBuilder.newBuilder().maximumSize(1000).<String, Boolean>build().asMap());
 
     private final S3Location location;
     private final Endpoints endpoints;
@@ -79,8 +95,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public CreateResult create(String key, byte[] bytes) {
         try {
+            if (cutOff.remove(key) && get(key, 0, 1).isPresent()) {
+                return new CreateResult.Exists();
+            }
             return call("PUT " + key, client -> put(client, key, bytes));
         } catch (StoreException e) {
+            if (bytes.length > SENT_AT_ONCE_BYTES && !e.permanent()) {
+                cutOff.add(key);
+            }
             return new CreateResult.Unknown(e);
         }
     }
@@ -115,9 +137,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                             .encodingType("url")
                             .continuationToken(token)
                             .maxKeys(Math.min(MAX_KEYS_PER_PAGE, limit - objects.size()))));
-            page.contents()
-                    .forEach(object -> objects.add(new ObjectInfo(
-                            object.key().substring(location.prefix().length()), object.size())));
+            boolean more = Boolean.TRUE.equals(page.isTruncated());
+            if (page.isTruncated() == null || (more && page.nextContinuationToken() == null)) {
+                throw new StoreException("%s sent an incomplete listing of %s.".formatted(location.url(""), prefix));
+            }
+            for (S3Object object : page.contents()) {
+                String key = object.key().substring(location.prefix().length());
+                requireOrder(objects.isEmpty() ? after : objects.getLast().key(), key);
+                objects.add(new ObjectInfo(key, object.size()));
+            }
         }
         return objects;
     }
@@ -143,6 +171,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public void close() {
         endpoints.close();
+    }
+
+    /** The head of a log is found by listing, so a wrong order would be a wrong answer. */
+    private void requireOrder(String previous, String key) {
+        if (!previous.isEmpty() && Arrays.compareUnsigned(previous.getBytes(UTF_8), key.getBytes(UTF_8)) >= 0) {
+            throw new StoreException(
+                    "%s does not list keys in order, so it cannot hold a mirror. On S3, use a general purpose bucket."
+                            .formatted(location.url("")),
+                    null,
+                    true);
+        }
     }
 
     private CreateResult put(S3Client client, String key, byte[] bytes) {

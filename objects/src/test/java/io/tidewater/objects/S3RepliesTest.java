@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
@@ -56,7 +57,7 @@ class S3RepliesTest {
     @BeforeEach
     void start() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            exchange.getRequestBody().readAllBytes();
+            exchange.getRequestBody().readNBytes(1000); // It hangs up on the rest.
             requests.add(exchange.getRequestURI() + " "
                     + exchange.getRequestHeaders().getFirst("If-None-Match"));
             Reply reply = script.remove();
@@ -94,6 +95,17 @@ class S3RepliesTest {
         assertThat(requests).containsExactly("/bucket/a *", "/bucket/a *");
     }
 
+    /** The 412 is lost with the connection, and so would be that of every later attempt. */
+    @Test
+    void aLargeUploadThatWasCutOffNextLooksWhetherTheKeyIsTaken() {
+        script.addAll(List.of(Reply.error(412, "PreconditionFailed"), new Reply(206, "x")));
+        byte[] large = new byte[64 << 20];
+
+        assertThat(store.create("a", large)).isInstanceOf(CreateResult.Unknown.class);
+        assertThat(store.create("a", large)).isInstanceOf(CreateResult.Exists.class);
+        assertThat(requests).containsExactly("/bucket/a *", "/bucket/a null");
+    }
+
     @Test
     void onlyNoSuchKeySaysThatAnObjectIsAbsent() {
         script.addAll(List.of(
@@ -105,6 +117,34 @@ class S3RepliesTest {
             assertThatThrownBy(() -> store.get("a")).isInstanceOf(StoreException.class);
         }
         assertThat(store.get("a")).isEmpty();
+    }
+
+    /** S3 warns that a 200 may carry a body that is no listing. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                " ",
+                "<ListBucketResult/>",
+                "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+                "<Error><Code>InternalError</Code></Error>",
+                "<ListBucketResult><Contents>"
+            })
+    void aBrokenPageIsNotTheEnd(String body) {
+        script.add(new Reply(200, body));
+
+        assertThatThrownBy(() -> store.list("", "", 10))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.permanent()).isFalse());
+        assertThat(requests).hasSize(1);
+    }
+
+    /** As from a directory bucket. */
+    @Test
+    void keysOutOfOrderAreRefused() {
+        script.addAll(List.of(Reply.page("", "b", "a"), Reply.page("", "a", "c")));
+
+        assertThatThrownBy(() -> store.list("", "", 10)).hasMessageContaining("in order");
+        assertThatThrownBy(() -> store.list("", "b", 10)).hasMessageContaining("in order");
     }
 
     @Test

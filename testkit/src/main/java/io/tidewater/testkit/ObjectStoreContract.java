@@ -58,6 +58,18 @@ public abstract class ObjectStoreContract {
         }
     }
 
+    /** As after a lost reply. A service may refuse and hang up while the client is still sending. */
+    @Test
+    public void aLargeObjectThatIsSentAgainIsFoundToExist() {
+        for (int size : new int[] {300 << 10, 3 << 20, 32 << 20}) {
+            put("again" + size, new byte[size]);
+            for (int attempt = 0; attempt < 3; attempt++) {
+                assertThat(store().create(root + "again" + size, new byte[size]))
+                        .isInstanceOf(CreateResult.Exists.class);
+            }
+        }
+    }
+
     @Test
     public void aRangePastTheEndIsAnErrorAndNotAShortRead() {
         put("a", new byte[10]);

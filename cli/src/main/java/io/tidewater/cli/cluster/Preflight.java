@@ -7,6 +7,7 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.objects.StoreException;
 
 /** Checks the outside services that a new cluster names, before anything is written or started. */
 final class Preflight {
@@ -20,11 +21,26 @@ final class Preflight {
                     throw new UserError("%s already holds a mirror. Use its cluster's folder, or another prefix."
                             .formatted(config.get(Settings.STORE_URL)));
                 }
+                requireAbsentKeys(store, config);
                 requireConditionalCreate(store, config);
             }
         }
         if (PostgresMirror.isUsedBy(config)) {
             PostgresMirror.check(config);
+        }
+    }
+
+    /** Readers wait for the next entry by asking for it. */
+    private static void requireAbsentKeys(S3ObjectStore store, ClusterConfig config) {
+        try {
+            var _ = Retries.call(Environment.SYSTEM, () -> store.get("probe-" + config.id()));
+        } catch (StoreException e) {
+            throw e.permanent()
+                    ? new UserError(
+                            e.getMessage()
+                                    + " S3 says that a key is absent only to a role with s3:GetObject and s3:ListBucket.",
+                            e)
+                    : e;
         }
     }
 
