@@ -17,6 +17,9 @@ with nodes on loopback under different group ids, and nftables rules on those. C
 
 **Power loss on one machine.** Each node has an ext4 image, which is shut down without flushing its journal. Runs on separate machines confirmed what this finds.
 
+**Iceberg** is read with Iceberg's own library for the plan and the deletion vectors, and DuckDB for the Parquet files, by field id. Both were in the build already; Iceberg's own Parquet reader would bring Hadoop.
+Its answers are recorded as reads of a third database, so the same checks hold them.
+
 **The store's history** moves to three new keys every 150 calls, and sooner after writes with no answer, so an exhaustive search for an order stays short, lists included.
 
 ## Runs
@@ -29,6 +32,18 @@ The first two rows ran on a shared 32-core machine at a load of 40 to 120, so ti
 | PostgreSQL 15 into MinIO | 50, of which 12 crashes of PostgreSQL | 24,281 commits | Passed. |
 | Ten 2-core virtual machines, with TLS | 16 power losses, of one node, a whole role or all; 20 partitions; 1 pause | 85,291 commits, giants of up to 500,000 rows | Passed. |
 | Four 8-core virtual machines, a cluster on each | 124 | 556,246 commits, giants of up to 1M rows | Passed. |
+
+### Killing capture under a 5M-row transaction
+
+Capture runs in the source's leader, which was killed three times, with 1 GB heaps, small commits beside it, and `live` polled throughout. One run, on a shared machine.
+
+| killed | outcome |
+|---|---|
+| With 4M rows of a `COPY` sent | Rolled back. No row was ever seen. |
+| Just after the commit of a 5M-row `COPY` | Whole in `live` 6.3 s later. |
+| 2 s into the upload of a 5M-row `UPDATE` that had committed while the store was paused | Whole in `live` 1.6 s later. |
+
+All 177 answers showed all of a transaction or none. The feed had each change once, all 625 small commits were there, and `verify` passed.
 
 ## The checks can fail
 
@@ -57,7 +72,6 @@ below it still finishes. It now fails if any transaction that begins after the b
 
 Not fixed:
 
-- A source leader with a full disk keeps the lead, and refuses writes although its followers have room.
 - Ten nodes under this traffic saturate 2 cores (which here were shared as well). Recoveries then took 73 s to over two minutes, and both finished runs failed `fresh` and `progress`, with every answer right.
   Six nodes failed `fresh`, at 38 s. Five nodes passed, and so did ten with the first compiler tier alone. So `ChaosIT` uses five nodes and that tier, with the checks unchanged, and CI does not run chaos on replicated groups.
 

@@ -80,7 +80,6 @@ All seven were target tables, on hosts without threads and with no key cache. Th
 ## Not checked
 
 - `source.max_pending_rows`, and the rollback of an open transaction that holds the log. `BoundsTest` covers the source's bounds without faults.
-- The Iceberg catalog under faults.
 - `pause apply`, dropping or renaming a table, widening a type, and keys or values other than `bigint` and `bytea`. The simulation has these; the real cluster under faults does not.
 - Damaged blocks, `--accept-data-loss`, and adding or draining a store node, during a recorded history.
 - That service goes on while one node is out. The checker allows any stall that `status` explains; `bench failure` measures it.

@@ -61,7 +61,7 @@ A later review of the code found four more. Each has a test that failed before i
   if no sound record follows it before the hole.
 - **A cut log is not always just an old disk.** A snapshot's state is newer than its label. If the log is cut between the two and nobody
   else has those entries, new ones take their indexes, and are passed over as already applied. A snapshot's name now says how far its
-  state reaches, and a member stops at an entry of a later term within that reach. `--accept-data-loss` cannot help there: rows cannot be un-applied.
+  state reaches, and a member stops at an entry of a later term within that reach. A lone store node can [go on from the snapshot](changing-leaders.md#a-log-that-ends-within-its-snapshot).
 - **A query could be answered from a restored state,** if its thread stalled between the quorum round and the lookup while the replica
   restarted. The leadership is now checked again after the lookup.
 
