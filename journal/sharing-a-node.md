@@ -30,10 +30,29 @@ With a 400 MB heap, 32 MB caches and 200 MB of query memory, a node sorted and s
 
 - **`max_temp_directory_size` is ignored among the start-up options.** Our test of it passed, but took 47 s: its query was endless,
   and spilled far past its limit. The limit is now set with `SET`, and the test uses a query that would succeed without it.
-- **`memory_limit` does not count what percentiles collect.** A guard watches the process's memory outside the heap. It cannot tell
-  which query holds it, so it stops all of those in the heavy lane.
+- **`memory_limit` does not count what percentiles collect.** A guard watches the process's memory outside the heap. See below.
 - **Too many threads make a spilling sort fail.** The sort above got `53200` on 8 threads and passed on one. The pool now has at most
   one thread for each 256 MB.
 
-One hole remains. A single expression over one chunk of huge strings allocates before anything can interrupt it. Only a limit on
-the process, such as a cgroup, bounds that.
+- **A prepared plan keeps the hash tables of its last run.** After a failed `string_agg`, 168 MB stayed allocated for good. Plans of runs over 5 ms are no longer kept.
+
+## Strings in flight
+
+A 16 MB value joined to 100,000 rows and concatenated took a process past 9 GB within one chunk, where no interrupt is heeded. The strings of expressions come
+from an allocator that `memory_limit` does not count.
+
+| option | verdict |
+|---|---|
+| Refuse joins of large values | Refuses honest one-to-one joins, and misses values that the query builds itself. |
+| A limit on the process (`RLIMIT_DATA`) | Tried at 14 GB: the JVM could not start a thread, and the server hung. |
+| DuckDB in a child process | Every scanned row would cross a pipe. Not built. |
+| **Our own functions in DuckDB's allocators** | Exact, and the query that asks fails with an ordinary error in under a second. |
+
+The C API has no way to set an allocator, so `MemoryBudget` finds five functions in the library's symbol table, and checks that the allocator holds the very pointers that it
+expects before it replaces them. A release of DuckDB that differs fails at start-up, and so in every test. We first bounded only the default allocator, and the query still ran away: expressions use
+their database's. Then `max(text)` by group ran away, because it calls `new[]`. The translation now uses `arg_max`, which uses an arena.
+
+## Which query holds the memory
+
+The guard first stopped every heavy query. Counting by thread cannot do better, since DuckDB's workers change queries every 50 chunks. It now halts them one at a time, youngest first, and
+asks the C library how much that freed. The one that held half or more fails. The others start again, which is safe for the same reason as a change of lanes.

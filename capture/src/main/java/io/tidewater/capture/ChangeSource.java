@@ -3,6 +3,7 @@ package io.tidewater.capture;
 import io.tidewater.table.schema.SourceCursor;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** A database as capture sees it: the built-in log, or PostgreSQL's logical decoding. */
 public interface ChangeSource {
@@ -22,6 +23,14 @@ public interface ChangeSource {
 
     /** Whether a quorum, asked after this call began, still takes this node for the leader. Any thread may ask. */
     boolean stillLeads();
+
+    /**
+     * A position at or after every commit that was acknowledged before this call, or nothing if this node cannot vouch
+     * for one. It may wait a little. Any thread may ask.
+     */
+    default OptionalLong acknowledgedPosition() {
+        return OptionalLong.empty();
+    }
 
     /** An entry is about to carry this cursor, so whatever it refers to must be stored now. Any thread may call it. */
     default void publishing(SourceCursor cursor) {}

@@ -2,6 +2,7 @@ package io.tidewater.capture;
 
 import io.tidewater.base.Environment;
 import io.tidewater.log.ChainWriter;
+import io.tidewater.table.metalog.Freshness;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
@@ -36,8 +37,10 @@ final class Publisher {
     private final Queue<Batch> queued = new ConcurrentLinkedQueue<>();
     private final Queue<String> voided = new ConcurrentLinkedQueue<>();
     private CompletableFuture<?> tail = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> inquiry = CompletableFuture.completedFuture(null);
     private long lastSubmitNanos;
     private volatile MetalogEntry published;
+    private volatile Optional<Freshness> freshness = Optional.empty();
     private volatile boolean quorumLost;
     private volatile boolean stopped;
 
@@ -181,9 +184,21 @@ final class Publisher {
                 previous.totalRows() + rows,
                 schemaChanges,
                 tables,
-                voidedObjects);
+                voidedObjects,
+                freshness);
         writer.append(entry.encode());
         published = entry;
+        inquire(writer.last().slot());
         return !stopped;
+    }
+
+    /** Asks the source what it has acknowledged, now that the slot exists. A failure only leaves the last answer standing. */
+    private void inquire(long slot) {
+        if (inquiry.isDone() && !stopped) {
+            inquiry = CompletableFuture.runAsync(
+                    () -> source.acknowledgedPosition()
+                            .ifPresent(position -> freshness = Optional.of(new Freshness(slot, position))),
+                    environment.io());
+        }
     }
 }

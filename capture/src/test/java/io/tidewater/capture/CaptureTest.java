@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.Freshness;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
@@ -176,6 +177,7 @@ class CaptureTest {
         MetalogEntry idle = published().head();
         assertThat(environment.now().toEpochMilli() - idle.served().freshAsOfMicros() / 1000)
                 .isBetween(0L, 1100L);
+        assertThat(idle.freshness()).map(Freshness::position).contains(source.position());
         assertThat(store.keys()).hasSizeLessThan(15);
 
         source.leads = false;

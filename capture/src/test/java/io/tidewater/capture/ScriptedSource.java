@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** A source whose log a test writes, and which remembers the changes that the mirror should end up with. */
@@ -125,6 +126,11 @@ final class ScriptedSource implements ChangeSource {
     @Override
     public boolean stillLeads() {
         return leads;
+    }
+
+    @Override
+    public OptionalLong acknowledgedPosition() {
+        return leads ? OptionalLong.of(position()) : OptionalLong.empty();
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.tidewater.postgres.tables.ValueDecoder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -245,6 +246,11 @@ final class Follower implements AutoCloseable {
     }
 
     /** Any thread may ask. */
+    /** See {@link io.tidewater.capture.ChangeSource#acknowledgedPosition}. */
+    CompletableFuture<Long> acknowledgedPosition() {
+        return housekeeper.nextLogEnd().thenApply(end -> end + start.positionShift());
+    }
+
     Progress progress() {
         return new Progress(
                 start.recovery().filter(_ -> !hasPublished),

@@ -13,13 +13,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     private final Links links;
     private final Runnable onFailure;
+    private final AtomicReference<CompletableFuture<Long>> nextLogEnd =
+            new AtomicReference<>(new CompletableFuture<>());
     private final Semaphore tickWanted = new Semaphore(0);
     private final Semaphore announcementWanted = new Semaphore(0);
     private final Set<Long> unannounced = ConcurrentHashMap.newKeySet();
@@ -71,6 +76,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         announcementWanted.release();
     }
 
+    /** The end of the log at some time after this call, just before a tick that takes the mirror past it. */
+    CompletableFuture<Long> nextLogEnd() {
+        return Objects.requireNonNull(nextLogEnd.get());
+    }
+
     Optional<Health> health() {
         return health;
     }
@@ -100,6 +110,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 if (!Installation.isIntact(link)) {
                     throw new ResumeRequest("what was installed in the database has changed");
                 }
+                CompletableFuture<Long> asked = Objects.requireNonNull(nextLogEnd.getAndSet(new CompletableFuture<>()));
+                asked.complete(link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"));
                 link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
                 if (tick % TICKS_PER_LOOK_AT_PRIVILEGES == 0) {
                     // No event trigger fires when a role is granted or revoked.

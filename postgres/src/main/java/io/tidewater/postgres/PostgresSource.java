@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresSource implements ChangeSource, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PostgresSource.class);
     private static final long INDEX_CACHE_BYTES = 64 << 20;
+    private static final Duration TICK_PATIENCE = Duration.ofSeconds(3);
 
     private final NodeContext context;
     private final ObjectStore store;
@@ -183,6 +185,18 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     @Override
     public boolean stillLeads() {
         return true;
+    }
+
+    @Override
+    public OptionalLong acknowledgedPosition() {
+        Follower current = follower;
+        if (current == null) {
+            return OptionalLong.empty();
+        }
+        CompletableFuture<Long> position = current.acknowledgedPosition();
+        return context.environment().await(position, TICK_PATIENCE)
+                ? OptionalLong.of(position.join())
+                : OptionalLong.empty();
     }
 
     @Override

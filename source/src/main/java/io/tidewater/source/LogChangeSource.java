@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
@@ -213,6 +214,12 @@ final class LogChangeSource implements ChangeSource {
     @Override
     public boolean stillLeads() {
         return reign.stillLeads();
+    }
+
+    @Override
+    public OptionalLong acknowledgedPosition() {
+        long position = replica.state().head().position();
+        return stillLeads() ? OptionalLong.of(position) : OptionalLong.empty();
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.tidewater.chaos.history.Event.Recovery;
 import io.tidewater.chaos.history.Event.Session;
 import io.tidewater.chaos.history.Event.Status;
 import io.tidewater.chaos.history.Event.Transaction;
-import io.tidewater.chaos.history.Fault;
 import io.tidewater.chaos.history.History;
 import io.tidewater.chaos.history.Times;
 import java.util.ArrayList;
@@ -23,9 +22,6 @@ final class LivenessChecks {
     private static final long STATUS_BLUR = 5 * SECOND;
     /** Longer than any client here waits for a silent node before it tries another. */
     private static final long STALL = 20 * SECOND;
-
-    /** A node may take this long to see that its clock was put right. */
-    private static final long CLOCK_BLUR = 2 * SECOND;
 
     private static final long APPLY_STALL = 60 * SECOND;
 
@@ -50,17 +46,10 @@ final class LivenessChecks {
                 .toList();
     }
 
-    /** The setting compares two nodes' clocks, so it holds only if none was wrong since the read's newest commit. */
     static List<String> maxStaleness(Evidence evidence) {
-        List<Injected> jumps = evidence.history().all(Injected.class).stream()
-                .filter(fault -> fault.fault() == Fault.CLOCK_JUMP)
-                .toList();
         var staleness = new Staleness(evidence);
         return evidence.history().all(Read.class).stream()
                 .filter(read -> read.maxStaleness() > 0 && staleness.of(read) > read.maxStaleness())
-                .filter(read -> jumps.stream()
-                        .noneMatch(jump -> jump.start() < read.end()
-                                && jump.end() + CLOCK_BLUR > staleness.beforeNewestCommit(read)))
                 .map(read -> "With max_staleness %s, %s, was %s stale."
                         .formatted(Times.text(read.maxStaleness()), read.describe(), Times.text(staleness.of(read))))
                 .toList();

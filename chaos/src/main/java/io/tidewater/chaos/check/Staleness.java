@@ -11,23 +11,15 @@ final class Staleness {
     /** For a position, the earliest acknowledgement of any commit at or after it. */
     private final NavigableMap<Long, Long> earliest = new TreeMap<>();
 
-    private final NavigableMap<Long, Long> begun = new TreeMap<>();
-
     Staleness(Evidence evidence) {
         for (Transaction transaction : evidence.history().acknowledged()) {
             long position = evidence.mirroredAt(transaction)
                     .orElse(transaction.position().orElse(-1));
-            begun.put(position, transaction.start());
+
             if (earliest.isEmpty() || position > earliest.lastKey()) {
                 earliest.put(position, transaction.end());
             }
         }
-    }
-
-    /** A time before the read's newest commit was made. */
-    long beforeNewestCommit(Read read) {
-        Map.Entry<Long, Long> newest = begun.floorEntry(read.position());
-        return newest == null ? 0 : newest.getValue();
     }
 
     long of(Read read) {

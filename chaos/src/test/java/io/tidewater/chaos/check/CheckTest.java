@@ -174,10 +174,8 @@ class CheckTest {
         assertThat(failed()).isEmpty();
         events.add(new Read(7 * SECOND, 7 * SECOND, session, 0, 4 * SECOND, List.of(11L), List.of()));
         assertThat(failed()).containsExactly(Check.MAX_STALENESS);
-        events.add(new Injected(-9 * SECOND, -5 * SECOND, Fault.CLOCK_JUMP, List.of("source-1"), ""));
-        assertThat(failed()).containsExactly(Check.MAX_STALENESS);
         events.add(new Injected(0, 2 * SECOND, Fault.CLOCK_JUMP, List.of("source-1"), ""));
-        assertThat(failed()).isEmpty();
+        assertThat(failed()).as("a wrong clock is no excuse").containsExactly(Check.MAX_STALENESS);
     }
 
     @Test

@@ -155,7 +155,10 @@ final class AggregateFunctions {
                     all.aggregate(name, key.type(), key),
                     all.aggregate("arg_" + name, SqlType.INT4, Decimals.scale(value), key));
         }
-        return key.equals(value)
+        // The engine's own min and max keep their strings in memory that nothing bounds.
+        boolean unbounded =
+                Set.of(Kind.TEXT, Kind.BYTEA, Kind.ARRAY).contains(value.type().kind());
+        return key.equals(value) && !unbounded
                 ? all.aggregate(name, value.type(), value)
                 : all.aggregate("arg_" + name, value.type(), value, key);
     }

@@ -1,8 +1,6 @@
 package io.tidewater.query.cache;
 
-import com.google.common.base.Throwables;
 import io.tidewater.base.Environment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * frequency filter would turn away the newest files, which are the hottest.
  */
 public final class BoundedCache {
-    private static final Duration LOAD_WAIT = Duration.ofMillis(50);
+
     private static final int SLOT_BYTES = 96;
 
     /** A cached value. */
@@ -177,25 +175,19 @@ public final class BoundedCache {
                 }
                 mine.complete(loaded);
                 return loaded;
+            } catch (Waits.Abandoned e) {
+                mine.cancel(false);
+                throw e;
             } catch (RuntimeException | Error e) {
                 mine.completeExceptionally(e);
                 throw e;
             }
         }
 
-        /** Null if the loading thread was interrupted, which is no reason for this one to fail. */
+        /** Null if the loading thread was interrupted or gave up, which is no reason for this one to fail. */
         private @Nullable T await(CompletableFuture<T> load) {
-            boolean done = false;
-            while (!done) {
-                done = environment.await(load, LOAD_WAIT);
-            }
-            if (load.isCancelled()) {
-                return null;
-            }
-            if (load.isCompletedExceptionally()) {
-                Throwables.throwIfUnchecked(load.exceptionNow());
-            }
-            return load.resultNow();
+            Waits.until(environment, load);
+            return load.isCancelled() ? null : Waits.outcome(load);
         }
     }
 }

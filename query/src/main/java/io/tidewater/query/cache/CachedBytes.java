@@ -55,7 +55,7 @@ public final class CachedBytes implements FileBytes {
             int start = (from + done) % BLOCK_BYTES;
             int count = Math.min(length - done, BLOCK_BYTES - start);
             if (!load(index).copyTo(start, bytes, done, count)) {
-                byte[] fetched = fetch(index);
+                byte[] fetched = Waits.forStore(() -> fetch(index));
                 blocks.get(index).put(hold(fetched));
                 System.arraycopy(fetched, start, bytes, done, count);
             }
@@ -94,7 +94,9 @@ public final class CachedBytes implements FileBytes {
     }
 
     private Block load(int index) {
-        return blocks.get(index).get(() -> hold(fetch(index)));
+        Slot<Block> slot = blocks.get(index);
+        Block cached = slot.getIfPresent();
+        return cached != null ? cached : Waits.forStore(() -> slot.get(() -> hold(fetch(index))));
     }
 
     private byte[] fetch(int index) {

@@ -144,6 +144,23 @@ enum Api {
         return call(a, b, c, d, 0);
     }
 
+    long address() {
+        return function.address();
+    }
+
+    static long call(MemorySegment function, long a, long b) {
+        return call(function, a, b, 0, 0);
+    }
+
+    /** Calls a function from outside this list. */
+    static long call(MemorySegment function, long a, long b, long c, long d) {
+        try {
+            return (long) WORDS.invokeExact(function, a, b, c, d, 0L, 0L);
+        } catch (Throwable t) {
+            throw new IllegalStateException("Could not call " + function, t);
+        }
+    }
+
     long call(long a, long b, long c, long d, long e) {
         try {
             return (long) WORDS.invokeExact(function, a, b, c, d, e, 0L);

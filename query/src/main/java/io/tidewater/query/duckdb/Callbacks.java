@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.Collections;
@@ -32,17 +33,34 @@ final class Callbacks {
     /** The address of a static method that takes words. The method must not throw, or the JVM exits. */
     static long stub(MethodHandles.Lookup owner, String method, int arity) {
         try {
-            MethodType type = MethodType.methodType(void.class, Collections.nCopies(arity, long.class));
-            MemoryLayout[] words = Collections.nCopies(arity, JAVA_LONG).toArray(MemoryLayout[]::new);
-            return Linker.nativeLinker()
-                    .upcallStub(
-                            owner.findStatic(owner.lookupClass(), method, type),
-                            FunctionDescriptor.ofVoid(words),
-                            Arena.global())
-                    .address();
+            return stub(owner.findStatic(owner.lookupClass(), method, words(void.class, arity)));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("No callback " + method, e);
         }
+    }
+
+    /** The same for a method of an object, which returns a word. */
+    static long stub(MethodHandles.Lookup owner, Object receiver, String method, int arity) {
+        try {
+            return stub(owner.bind(receiver, method, words(long.class, arity)));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("No callback " + method, e);
+        }
+    }
+
+    private static MethodType words(Class<?> result, int arity) {
+        return MethodType.methodType(result, Collections.nCopies(arity, long.class));
+    }
+
+    private static long stub(MethodHandle target) {
+        MemoryLayout[] words =
+                Collections.nCopies(target.type().parameterCount(), JAVA_LONG).toArray(MemoryLayout[]::new);
+        FunctionDescriptor signature = target.type().returnType() == void.class
+                ? FunctionDescriptor.ofVoid(words)
+                : FunctionDescriptor.of(JAVA_LONG, words);
+        return Linker.nativeLinker()
+                .upcallStub(target, signature, Arena.global())
+                .address();
     }
 
     static long hold(Object value) {

@@ -9,8 +9,11 @@ import java.util.Map;
 /** An empty in-memory DuckDB instance, with threads and a memory limit of its own. */
 public final class DuckDatabase implements AutoCloseable {
     private final long handle;
+    private final MemoryBudget budget;
 
-    public DuckDatabase(Map<String, String> options) {
+    /** @param hardLimitBytes see {@link MemoryBudget} */
+    public DuckDatabase(Map<String, String> options, long hardLimitBytes) {
+        budget = new MemoryBudget(hardLimitBytes);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment config = arena.allocate(JAVA_LONG);
             Api.CREATE_CONFIG.call(config.address());
@@ -37,8 +40,13 @@ public final class DuckDatabase implements AutoCloseable {
             }
         }
         try (DuckConnection connection = connect()) {
+            budget.boundDatabaseOf(connection);
             ScanFunction.register(connection.handle());
         }
+    }
+
+    public long usedBytes() {
+        return budget.usedBytes();
     }
 
     public void register(ScalarFunction function) {

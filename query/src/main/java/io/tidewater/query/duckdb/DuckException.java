@@ -17,6 +17,7 @@ public final class DuckException extends RuntimeException {
 
     /** Whether the query ran out of memory, or of room to spill to. */
     public boolean isOutOfMemory() {
-        return message.startsWith("Out of Memory Error");
+        return message.startsWith("Out of Memory Error")
+                || message.startsWith("Invalid Input Error: Out of Memory Error");
     }
 }

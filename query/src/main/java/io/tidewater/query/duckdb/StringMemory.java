@@ -17,14 +17,16 @@ final class StringMemory implements Callbacks.Resource {
     private final List<Long> blocks = new ArrayList<>();
     private long next;
     private long end;
+    private long held;
+    private long reserved;
 
     /** Returns the address of the copy. */
     long copy(byte[] bytes, int start, int length) {
         if (length > end - next) {
             int size = Math.max(length, BLOCK_BYTES);
-            long block = Api.MALLOC.call(size);
+            long block = reserve(size) ? Api.MALLOC.call(size) : 0;
             if (block == 0) {
-                throw new IllegalStateException("Out of Memory Error: no room for a string of " + length + " bytes");
+                throw new DuckException("Out of Memory Error: no room for a string of " + length + " bytes");
             }
             blocks.add(block);
             next = block;
@@ -39,7 +41,20 @@ final class StringMemory implements Callbacks.Resource {
     public void free() {
         blocks.forEach(Api.FREE::call);
         blocks.clear();
+        MemoryBudget.SHARED.release(reserved);
+        held = 0;
+        reserved = 0;
         next = 0;
         end = 0;
+    }
+
+    private boolean reserve(int size) {
+        held += size;
+        if (held <= MemoryBudget.PAGE_BYTES) {
+            return true;
+        }
+        boolean granted = MemoryBudget.SHARED.reserve(size);
+        reserved += granted ? size : 0;
+        return granted;
     }
 }

@@ -6,7 +6,6 @@ import io.tidewater.query.engine.RunningQuery.Trial;
 import io.tidewater.query.scan.ReadException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -16,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides how many queries work at each stage, and watches them from a thread of its own. */
+/** Decides how many queries work at each stage, and watches them from threads of its own. */
 final class Admission implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int WATCH_MILLIS = 10;
@@ -32,8 +31,8 @@ final class Admission implements AutoCloseable {
     private final Gate streamGate;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("query-watchdog").daemon().factory());
+    private final ScheduledExecutorService watchdog = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("query-watchdog-", 0).daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
     Admission(EngineLimits limits) {
@@ -44,8 +43,8 @@ final class Admission implements AutoCloseable {
         streamGate = new Gate(2 * limits.heavyQueries());
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
-        var memory = new MemoryGuard(limits.memoryBytes());
-        watchdog.scheduleWithFixedDelay(() -> guard(memory), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        var memory = new MemoryGuard(limits.boundedBytes());
+        watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Waits for a place, does the task under the watchdog, and turns its errors into PostgreSQL's. */
@@ -129,14 +128,5 @@ final class Admission implements AutoCloseable {
     private Trial heavyTrial() {
         long end = System.nanoTime() + limits.heavyTime().toNanos();
         return new Trial(() -> System.nanoTime() - end > 0, longGate);
-    }
-
-    /** Nothing tells which query of the heavy lane holds the memory, so all of them stop. Quick ones end soon anyway. */
-    private void guard(MemoryGuard memory) {
-        List<RunningQuery> suspects =
-                working.stream().filter(query -> query.stage().isInHeavyLane()).toList();
-        if (!suspects.isEmpty() && memory.isRunningAway()) {
-            suspects.forEach(RunningQuery::evict);
-        }
     }
 }

@@ -28,6 +28,27 @@ public record EngineLimits(
     /** With less, a large sort fails instead of spilling. */
     private static final long MEMORY_FOR_EACH_THREAD = 256 << 20;
 
+    long quickBytes() {
+        return memoryBytes / 4;
+    }
+
+    long heavyBytes() {
+        return memoryBytes - quickBytes();
+    }
+
+    /**
+     * Room for the strings of the chunks in flight, which is at least a few of the largest values. Each lane has this much
+     * beyond its share, and both together have it once more.
+     */
+    long stringBytes() {
+        return Math.max(memoryBytes / 8, 320L << 20);
+    }
+
+    /** All that the engine's allocators may hold. */
+    long boundedBytes() {
+        return memoryBytes + 3 * stringBytes();
+    }
+
     public static EngineLimits of(NodeContext context) {
         int cores = Runtime.getRuntime().availableProcessors();
         long heap = Runtime.getRuntime().maxMemory();

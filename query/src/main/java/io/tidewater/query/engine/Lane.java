@@ -29,16 +29,16 @@ final class Lane implements AutoCloseable {
             "allow_persistent_secrets", "false");
 
     private final DuckDatabase database;
-    private final long chunkBytes;
+
     private final Deque<PlanCache> idle = new ArrayDeque<>();
     private boolean closed;
 
     /** Has no threads of its own, and never spills. */
     static Lane quick(EngineLimits limits) {
         return new Lane(
-                Map.of("threads", "1", "memory_limit", limits.memoryBytes() / 4 + "B", "temp_directory", ""),
+                Map.of("threads", "1", "memory_limit", limits.quickBytes() + "B", "temp_directory", ""),
                 0,
-                limits);
+                limits.quickBytes() + limits.stringBytes());
     }
 
     static Lane heavy(EngineLimits limits) {
@@ -52,23 +52,23 @@ final class Lane implements AutoCloseable {
                 "threads",
                 Integer.toString(limits.heavyThreads()),
                 "memory_limit",
-                limits.memoryBytes() / 4 * 3 + "B",
+                limits.heavyBytes() + "B",
                 "temp_directory",
                 limits.spillDirectory().toString(),
                 "scheduler_process_partial",
                 "true",
                 "preserve_insertion_order",
                 "false");
-        return new Lane(options, limits.spillBytes(), limits);
+        return new Lane(options, limits.spillBytes(), limits.heavyBytes() + limits.stringBytes());
     }
 
-    private Lane(Map<String, String> options, long spillBytes, EngineLimits limits) {
-        chunkBytes = Math.max(limits.memoryBytes() / 4, 2 * LaneRun.MAX_ROW_BYTES);
+    private Lane(Map<String, String> options, long spillBytes, long hardLimitBytes) {
+
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
         // The instance stores nothing that one query's internal error could damage for the others.
         all.put("disable_database_invalidation", "true");
-        database = new DuckDatabase(all);
+        database = new DuckDatabase(all, hardLimitBytes);
         for (JavaFunction function : Engine.functions()) {
             database.register(new ScalarFunction(
                     function.name(),
@@ -82,6 +82,10 @@ final class Lane implements AutoCloseable {
             connection.run("SET max_temp_directory_size = '" + spillBytes + "B'");
             connection.run("SET enable_external_access = false; SET lock_configuration = true");
         }
+    }
+
+    long usedBytes() {
+        return database.usedBytes();
     }
 
     /** The connection used last, whose plans are the likeliest to be wanted again. */
@@ -113,9 +117,7 @@ final class Lane implements AutoCloseable {
         return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
     }
 
-    /** DuckDB neither counts a chunk's strings nor heeds an interrupt within a chunk, so they are bounded here. */
-    private void apply(JavaFunction function, DuckChunk arguments, DuckVector result) {
-        long bytes = 0;
+    private static void apply(JavaFunction function, DuckChunk arguments, DuckVector result) {
         Object[] values = new Object[arguments.columnCount()];
         for (int row = 0; row < arguments.rows(); row++) {
             switch (read(arguments, row, values) ? function.body().apply(values) : null) {
@@ -123,14 +125,7 @@ final class Lane implements AutoCloseable {
                 case Boolean flag -> result.setLong(row, flag ? 1 : 0);
                 case Long number -> result.setLong(row, number);
                 case Double number -> result.setDouble(row, number);
-                case String text -> {
-                    byte[] encoded = text.getBytes(UTF_8);
-                    bytes += encoded.length;
-                    if (bytes > chunkBytes) {
-                        throw Engine.carry(Failures.outOfRoom());
-                    }
-                    result.setBytes(row, encoded);
-                }
+                case String text -> result.setBytes(row, text.getBytes(UTF_8));
                 case Object other ->
                     throw new IllegalStateException(function.name() + " returned a " + other.getClass());
             }

@@ -3,6 +3,7 @@ package io.tidewater.query.engine;
 import com.google.common.base.Suppliers;
 import io.tidewater.query.duckdb.DuckException;
 import io.tidewater.query.duckdb.DuckType;
+import io.tidewater.query.duckdb.MemoryBudget;
 import io.tidewater.query.engine.RunningQuery.Stage;
 import io.tidewater.query.scan.Batch;
 import io.tidewater.query.scan.Scan;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine implements AutoCloseable {
     private static final long QUICK_INPUT_ROWS = 4_000_000;
 
+    /** How often a query starts again after the {@link MemoryGuard} has halted it and found it innocent. */
+    private static final int MAX_RESTARTS = 8;
+
     private final Lane quick;
     private final Lane heavy;
     private final Admission admission;
@@ -36,6 +40,7 @@ public final class QueryEngine implements AutoCloseable {
     private final LongAdder heavyRuns = new LongAdder();
 
     public QueryEngine(EngineLimits limits) {
+        MemoryBudget.SHARED.limitTo(limits.stringBytes());
         quick = Lane.quick(limits);
         heavy = Lane.heavy(limits);
         admission = new Admission(limits);
@@ -53,15 +58,21 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Plans a job's scans without running it. That can take as long as a scan, so it counts as heavy work. */
     public void planScans(Job job, RunningQuery query) {
-        admission.turn(Stage.STREAMING, query, job.scans());
+        lastTurn(query, job.scans());
     }
 
     public Map<String, Number> gauges() {
         return Map.of(
-                "queries_running", admission.running(),
-                "queries_queued", admission.queued(),
-                "heavy_queries_total", heavyRuns.sum(),
-                "result_cache_hits_total", results.hits());
+                "queries_running",
+                admission.running(),
+                "queries_queued",
+                admission.queued(),
+                "heavy_queries_total",
+                heavyRuns.sum(),
+                "engine_memory_bytes",
+                quick.usedBytes() + heavy.usedBytes() + MemoryBudget.SHARED.usedBytes(),
+                "result_cache_hits_total",
+                results.hits());
     }
 
     @Override
@@ -85,8 +96,16 @@ public final class QueryEngine implements AutoCloseable {
         }
         heavyRuns.increment();
         Supplier<Outcome> inHeavyLane = () -> LaneRun.start(heavy, job, sources.get(), query);
-        outcome = admission.trial(Stage.HEAVY, query, inHeavyLane);
-        return outcome != null ? outcome : admission.turn(Stage.LONG, query, inHeavyLane);
+        for (int restarts = 0; ; restarts++) {
+            try {
+                outcome = admission.trial(Stage.HEAVY, query, inHeavyLane);
+                return outcome != null ? outcome : admission.turn(Stage.LONG, query, inHeavyLane);
+            } catch (RunningQuery.Halted e) {
+                if (restarts == MAX_RESTARTS || query.awaitVerdict()) {
+                    throw Failures.outOfRoom();
+                }
+            }
+        }
     }
 
     private @Nullable Outcome tryQuickly(Job job, List<ScanSource> sources, RunningQuery query) {
@@ -120,7 +139,7 @@ public final class QueryEngine implements AutoCloseable {
 
             @Override
             public @Nullable Batch next() {
-                return admission.turn(Stage.STREAMING, query, run::next);
+                return lastTurn(query, run::next);
             }
 
             @Override
@@ -129,5 +148,14 @@ public final class QueryEngine implements AutoCloseable {
                 release.run();
             }
         };
+    }
+
+    /** A turn after which the query cannot start again. */
+    private <T extends @Nullable Object> T lastTurn(RunningQuery query, Supplier<T> task) {
+        try {
+            return admission.turn(Stage.STREAMING, query, task);
+        } catch (RunningQuery.Halted e) {
+            throw Failures.outOfRoom();
+        }
     }
 }

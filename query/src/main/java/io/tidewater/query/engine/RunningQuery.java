@@ -1,9 +1,12 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.base.Environment;
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.scan.Cancellation;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +44,26 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
+    /** The {@link MemoryGuard} has stopped the query, to see what that frees. */
+    static final class Halted extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Halted() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** @param left completes when the query has left its turn, and so freed its memory */
+    private record Halt(CompletableFuture<Void> left, CompletableFuture<Boolean> guilty) {}
+
+    /** DuckDB may take this long to notice an interrupt. */
+    private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
+
     private final Cancellation client;
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
-    private volatile boolean evicted;
+    private volatile @Nullable Halt halt;
+    private volatile long enteredNanos;
     private @Nullable Gate place;
     private @Nullable Trial trial;
     private @Nullable DuckConnection connection;
@@ -60,8 +79,8 @@ public final class RunningQuery implements Cancellation {
     @Override
     public void check() {
         client.check();
-        if (evicted) {
-            throw Failures.outOfRoom();
+        if (halt != null) {
+            throw new Halted();
         }
         if (trialOver) {
             throw new TrialOver();
@@ -73,11 +92,15 @@ public final class RunningQuery implements Cancellation {
         gate.enter(this);
         synchronized (this) {
             place = gate;
+            enteredNanos = System.nanoTime();
             stage = next;
         }
     }
 
     synchronized void leave() {
+        if (halt != null) {
+            halt.left.complete(null);
+        }
         Objects.requireNonNull(place).leave();
         place = null;
         trial = null;
@@ -95,9 +118,38 @@ public final class RunningQuery implements Cancellation {
         return trialOver;
     }
 
-    /** Makes the query fail, to free its memory. */
-    void evict() {
-        evicted = true;
+    long nanosAtWork() {
+        return System.nanoTime() - enteredNanos;
+    }
+
+    /** Sends a quick query on to the heavy lane, where few run at once. */
+    synchronized void endQuickTrial() {
+        trialOver |= stage == Stage.QUICK && trial != null;
+    }
+
+    /** Stops a query that is in the heavy lane, and then decides whether it fails. Returns true if so. */
+    boolean haltAndJudge(BooleanSupplier isGuilty) {
+        var mine = new Halt(new CompletableFuture<>(), new CompletableFuture<>());
+        synchronized (this) {
+            if (!stage.isInHeavyLane()) {
+                return false;
+            }
+            halt = mine;
+            interruptIfUnwanted();
+        }
+        try {
+            mine.guilty.complete(!Environment.SYSTEM.await(mine.left, HALT_PATIENCE) || isGuilty.getAsBoolean());
+        } finally {
+            mine.guilty.complete(true);
+        }
+        return mine.guilty.join();
+    }
+
+    /** After {@link Halted}, returns true if the query must fail, and otherwise lets it start again. */
+    boolean awaitVerdict() {
+        boolean guilty = Objects.requireNonNull(halt).guilty.join();
+        halt = null;
+        return guilty;
     }
 
     /** Names the connection to interrupt, or with null makes sure that no more interrupts reach it. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchCursor implements Scan.Cursor {
     private final Supplier<@Nullable Hit> hits;
     private final List<Column> output;
+    private final Reading reading;
 
     /** Held for the whole hit, so that a cache too small for them does not decode them again for each batch. */
     private final List<DecodedColumn> columns = new ArrayList<>();
@@ -20,14 +21,15 @@ final class BatchCursor implements Scan.Cursor {
     private int[] rows = {};
     private int next;
 
-    BatchCursor(Supplier<@Nullable Hit> hits, List<Column> output) {
+    BatchCursor(Supplier<@Nullable Hit> hits, List<Column> output, Reading reading) {
+        this.reading = reading;
         this.hits = hits;
         this.output = output;
     }
 
     @Override
     public @Nullable Batch next() {
-        if (next == rows.length && !ReadException.translating(this::advance)) {
+        if (next == rows.length && !reading.run(this::advance)) {
             return null;
         }
         int end = Math.min(rows.length, next + Scan.BATCH_ROWS);

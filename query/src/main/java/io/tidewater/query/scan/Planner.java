@@ -34,10 +34,11 @@ public final class Planner {
             Function<ScanRequest, TableView> views,
             Storage storage,
             Cancellation cancellation) {
-        return ReadException.translating(() -> {
+        var reading = new Reading(storage, cancellation);
+        return reading.run(() -> {
             cancellation.check();
             List<TableScan> scans = requests.stream()
-                    .map(request -> new TableScan(views.apply(request), request, storage, cancellation))
+                    .map(request -> new TableScan(views.apply(request), request, reading))
                     .toList();
             for (TableScan scan : scans) {
                 TopN topN = scan.request().topN();

@@ -1,6 +1,5 @@
 package io.tidewater.query.scan;
 
-import io.tidewater.query.cache.Storage;
 import io.tidewater.query.column.ValueOrder;
 import io.tidewater.query.column.ValueSet;
 import io.tidewater.query.column.Verdict;
@@ -45,18 +44,16 @@ final class TableScan implements Scan {
     private final TableView view;
     private final ScanRequest request;
     private final List<Column> output;
-    private final Storage storage;
-    private final Cancellation cancellation;
+    private final Reading reading;
     private Predicate filter;
     private List<Part> parts;
     private @Nullable List<Hit> found;
     private volatile @Nullable Search lastSearch;
 
-    TableScan(TableView view, ScanRequest request, Storage storage, Cancellation cancellation) {
+    TableScan(TableView view, ScanRequest request, Reading reading) {
         this.view = view;
         this.request = request;
-        this.storage = storage;
-        this.cancellation = cancellation;
+        this.reading = reading;
         output = request.columnIds().stream().map(this::column).toList();
         filter = Predicate.All.of(Stream.of(Predicate.of(request.filter(), this::column)));
         parts = view.parts(rows -> filter.verdict(rows) != Verdict.NONE);
@@ -94,14 +91,18 @@ final class TableScan implements Scan {
         Search search = search(() -> filter, null);
         var count = new AtomicLong();
         int threads = (int) Math.clamp(rowsToRead() / (8 * ROWS_PER_THREAD), 1, MAX_PLANNING_THREADS);
-        List<List<Hit>> shares = storage.environment().inParallel(Collections.nCopies(threads, search), shared -> {
-            List<Hit> hits = new ArrayList<>();
-            for (Hit hit; count.get() <= limit && (hit = shared.next()) != null; ) {
-                hits.add(hit);
-                count.addAndGet(hit.rows().length);
-            }
-            return hits;
-        });
+        List<List<Hit>> shares = reading.storage()
+                .environment()
+                .inParallel(
+                        Collections.nCopies(threads, search),
+                        shared -> reading.run(() -> {
+                            List<Hit> hits = new ArrayList<>();
+                            for (Hit hit; count.get() <= limit && (hit = shared.next()) != null; ) {
+                                hits.add(hit);
+                                count.addAndGet(hit.rows().length);
+                            }
+                            return hits;
+                        }));
         if (count.get() <= limit) {
             found = shares.stream().flatMap(List::stream).toList();
         }
@@ -189,16 +190,17 @@ final class TableScan implements Scan {
     public Pass open() {
         List<Hit> hits = found;
         if (hits == null) {
-            return new HitPass(search(() -> filter, null)::next, output, threadsFor(rowsToRead()));
+            return new HitPass(search(() -> filter, null)::next, output, reading, threadsFor(rowsToRead()));
         }
         var taken = new AtomicInteger();
         return new HitPass(
                 () -> {
-                    cancellation.check();
+                    reading.cancellation().check();
                     int index = taken.getAndIncrement();
                     return index < hits.size() ? hits.get(index) : null;
                 },
                 output,
+                reading,
                 threadsFor(estimatedRows()));
     }
 
@@ -219,17 +221,18 @@ final class TableScan implements Scan {
         List<Part> ordered = order != null || byKey
                 ? parts.stream().sorted(order != null ? order : NEWEST_FIRST).toList()
                 : parts;
-        var walk = new GroupWalk(ordered, current, order, read, storage);
-        var search =
-                new Search(view, walk, current, byKey ? keysAskedFor() : Long.MAX_VALUE, outputNeeds, cancellation);
+        var walk = new GroupWalk(ordered, current, order, read, reading.storage());
+        var search = new Search(
+                view, walk, current, byKey ? keysAskedFor() : Long.MAX_VALUE, outputNeeds, reading.cancellation());
         lastSearch = search;
         return search;
     }
 
-    private record HitPass(Supplier<@Nullable Hit> hits, List<Column> output, int parallelism) implements Pass {
+    private record HitPass(Supplier<@Nullable Hit> hits, List<Column> output, Reading reading, int parallelism)
+            implements Pass {
         @Override
         public Cursor cursor() {
-            return new BatchCursor(hits, output);
+            return new BatchCursor(hits, output, reading);
         }
     }
 }

@@ -45,7 +45,7 @@ public final class ExactReader {
         metalog = Metalog.chain(store, environment, mirror);
         storage = new Storage(store, environment, cacheBytes, cacheBytes, null);
         vectors = new DeleteVectors(environment, store, cacheBytes / DELETES_SHARE_OF_MEMORY);
-        history = History.load(new VersionReader(environment, store, mirror).poll(), metalog);
+        history = History.load(new VersionReader(environment, store, mirror).poll(), metalog, Long.MAX_VALUE);
     }
 
     /**
@@ -59,9 +59,9 @@ public final class ExactReader {
                     "Position %d cannot be read: the changes up to %d are compacted".formatted(position, oldest));
         }
         long start = environment.nanoTime();
-        for (history = history.readOn(metalog);
+        for (history = history.readOn(metalog, Long.MAX_VALUE);
                 history.end(history.headBatch()).position() < position;
-                history = history.readOn(metalog)) {
+                history = history.readOn(metalog, Long.MAX_VALUE)) {
             if (environment.nanoTime() - start > timeout.toNanos()) {
                 return Optional.empty();
             }

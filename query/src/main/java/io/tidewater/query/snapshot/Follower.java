@@ -42,6 +42,7 @@ final class Follower {
     private final ObjectStore store;
     private final UUID mirror;
     private final Duration retention;
+    private final long maxBatchBytes;
     private final Storage storage;
     private final DeleteVectors vectors;
     private final Map<Database, MirrorSnapshot> confirmed = new EnumMap<>(Database.class);
@@ -53,6 +54,7 @@ final class Follower {
         this.store = store;
         this.mirror = mirror;
         retention = options.retention();
+        maxBatchBytes = options.batchBytes();
         storage = new Storage(store, environment, options.memoryBytes(), options.diskBytes(), options.cacheDirectory());
         vectors = new DeleteVectors(environment, store, options.memoryBytes() / DELETES_SHARE_OF_MEMORY);
     }
@@ -95,6 +97,7 @@ final class Follower {
                 new VersionReader(environment, store, mirror),
                 Metalog.chain(store, environment, mirror),
                 new TableCaches(storage, vectors),
+                maxBatchBytes,
                 environment);
         for (Database database : Database.values()) {
             noteConfirmed(database, timeline.snapshot(database));
@@ -150,7 +153,12 @@ final class Follower {
         Optional<MirrorState> version =
                 check(timeline, Database.APPLIED, patience).map(MirrorSnapshot::state);
         if (version.isPresent() && !timeline.history().canAdopt(version.get())) {
-            check(timeline, Database.LIVE, patience);
+            if (timeline.isFull()) {
+                timeline.headCheck(Database.LIVE)
+                        .lose("compaction has passed the last batch that this node had room for");
+            } else {
+                check(timeline, Database.LIVE, patience);
+            }
         }
         return version;
     }

@@ -11,18 +11,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * @param memoryBytes for decoded columns, indexes and masks
+ * @param batchBytes for the descriptions of batches that no apply node has compacted yet
  * @param cacheDirectory without one, the disk cache is held in memory too
  * @param retention how long replaced files stay in the store
  * @param checkInterval between the requests of a head check that reads are waiting for
  */
 public record FollowerOptions(
-        long memoryBytes, long diskBytes, @Nullable Path cacheDirectory, Duration retention, Duration checkInterval) {
+        long memoryBytes,
+        long diskBytes,
+        long batchBytes,
+        @Nullable Path cacheDirectory,
+        Duration retention,
+        Duration checkInterval) {
     private static final double SHARE_OF_HEAP = 0.4;
+    private static final double BATCHES_SHARE_OF_HEAP = 0.15;
     private static final double SHARE_OF_FREE_DISK = 0.1;
 
     /** Small caches and no disk, for tools, tests and the simulation. */
     public static FollowerOptions inMemory(long cacheBytes, Duration retention) {
-        return new FollowerOptions(cacheBytes, cacheBytes, null, retention, Duration.ofMillis(10));
+        return new FollowerOptions(cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10));
     }
 
     static FollowerOptions of(NodeContext context) {
@@ -32,6 +39,7 @@ public record FollowerOptions(
                         .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
                 context.get(Settings.QUERY_DISK_CACHE)
                         .orElseGet(() -> (long) (freeBytes(dataDir) * SHARE_OF_FREE_DISK)),
+                (long) (Runtime.getRuntime().maxMemory() * BATCHES_SHARE_OF_HEAP),
                 dataDir.resolve("cache"),
                 context.get(Settings.TABLES_RETENTION),
                 context.get(Settings.QUERY_HEAD_CHECK_INTERVAL));

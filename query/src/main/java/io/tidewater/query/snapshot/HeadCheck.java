@@ -4,6 +4,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.query.scan.Cancellation;
+import io.tidewater.query.snapshot.ProvenAges.Moment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,20 @@ final class HeadCheck {
     /** How one caller waits. */
     record Patience(Duration interval, Duration limit, Cancellation cancellation) {}
 
+    /** Whoever follows the chain. Its methods must not block. */
+    interface Listener {
+        /** Gets each later entry once, in order and before it is confirmed. */
+        void accept(Entry entry);
+
+        /** A request sent after that moment found the slot absent. That too is not confirmed yet. */
+        default void foundAbsent(long slot, Moment asked) {}
+
+        /** Why it can take no more entries for now. */
+        default Optional<String> obstacle() {
+            return Optional.empty();
+        }
+    }
+
     /** The store gave no answer in time. */
     static final class NoAnswerException extends RuntimeException {
         NoAnswerException(String message, @Nullable Throwable cause) {
@@ -75,7 +90,7 @@ final class HeadCheck {
 
     private final Chain chain;
     private final Environment environment;
-    private final Consumer<Entry> follower;
+    private final Listener follower;
     private final Step slots = new Step();
     private final Step floors = new Step();
 
@@ -107,11 +122,8 @@ final class HeadCheck {
     private @Nullable RuntimeException lastFailure;
     private @Nullable String lostBecause;
 
-    /**
-     * @param start an entry that is known to be genuine, or nothing if the chain was empty
-     * @param follower gets each later entry once, in order and before it is confirmed, and must not block
-     */
-    HeadCheck(Chain chain, Optional<Entry> start, Environment environment, Consumer<Entry> follower) {
+    /** @param start an entry that is known to be genuine, or nothing if the chain was empty */
+    HeadCheck(Chain chain, Optional<Entry> start, Environment environment, Listener follower) {
         this.chain = chain;
         this.environment = environment;
         this.follower = follower;
@@ -182,6 +194,10 @@ final class HeadCheck {
                 if (done.getAsBoolean() || lostBecause != null) {
                     return;
                 }
+                Optional<String> obstacle = step == slots ? follower.obstacle() : Optional.empty();
+                if (obstacle.isPresent()) {
+                    throw new NoAnswerException(obstacle.get(), null);
+                }
                 long now = environment.nanoTime();
                 if (now - start > patience.limit.toNanos() && step.lastSentAt > since) {
                     throw noAnswer();
@@ -211,6 +227,7 @@ final class HeadCheck {
 
     private List<Runnable> slotRequests() {
         long sentAt = noteSent(slots);
+        Moment asked = Moment.now(environment);
         long quiet = slots.lastSentNanos - headLearntNanos;
         boolean entryIsDue = quiet > usualGapNanos * 2 / 5 && quiet < MAX_ENTRY_GAP_NANOS;
         boolean behind = foundInARow > 1 && highestAsked <= headSlot();
@@ -219,7 +236,7 @@ final class HeadCheck {
         for (long slot = headSlot() + 1; slot <= headSlot() + window; slot++) {
             long wanted = slot;
             if (!early.containsKey(slot)) {
-                requests.add(request(slots, () -> chain.peek(wanted), entry -> notePeek(wanted, entry, sentAt)));
+                requests.add(request(slots, () -> chain.peek(wanted), entry -> notePeek(wanted, entry, sentAt, asked)));
             }
         }
         highestAsked = Math.max(highestAsked, headSlot() + window);
@@ -272,8 +289,9 @@ final class HeadCheck {
         };
     }
 
-    private void notePeek(long slot, Optional<Entry> entry, long sentAt) {
+    private void notePeek(long slot, Optional<Entry> entry, long sentAt, Moment asked) {
         if (entry.isEmpty()) {
+            follower.foundAbsent(slot, asked);
             absentAhead.merge(slot, sentAt, Math::max);
         } else if (slot > headSlot()) {
             early.put(slot, entry.get());
@@ -310,7 +328,7 @@ final class HeadCheck {
         foundInARow++;
     }
 
-    private void lose(String reason) {
+    synchronized void lose(String reason) {
         if (lostBecause == null) {
             lostBecause = reason;
         }

@@ -30,10 +30,16 @@ record History(
         Optional<Entry> head) {
     private static final int ENTRIES_AT_ONCE = 1024;
 
-    record Batch(Span span, Schemas schemas) {}
+    /** Decoded, an entry takes about this many times its stored size, and {@link #BYTES_PER_BATCH} besides. */
+    private static final int DECODED_SIZE = 5;
 
-    /** Reads the metalog from the version to its head. Throws {@link BelowFloorException} if the version is too old. */
-    static History load(MirrorState version, Chain metalog) {
+    private static final int BYTES_PER_BATCH = 512;
+
+    /** @param heapFrom and {@code heapTo} are a running total of the batches' memory, before and after this one */
+    record Batch(Span span, Schemas schemas, long heapFrom, long heapTo) {}
+
+    /** Reads the metalog from the version to its head, or until it holds {@code maxBytes}. Throws {@link BelowFloorException} if the version is too old. */
+    static History load(MirrorState version, Chain metalog, long maxBytes) {
         Schemas schemas = Schemas.applied(version);
         for (Span span : version.pending().values()) {
             schemas = schemas.after(span.schemaChanges());
@@ -41,7 +47,7 @@ record History(
         long compacted = version.compacted().batch();
         var history = new History(
                 version, schemas, TreePMap.empty(), version.compacted().head(), compacted, Optional.empty());
-        history = history.readOn(metalog);
+        history = history.readOn(metalog, maxBytes);
         if (history.head.isPresent() || compacted == 0) {
             return history;
         }
@@ -51,8 +57,8 @@ record History(
         return new History(version, schemas, TreePMap.empty(), history.served, compacted, Optional.of(last));
     }
 
-    /** With the entries up to one that was the head after this call began. */
-    History readOn(Chain metalog) {
+    /** With the entries up to one that was the head after this call began, or with about {@code maxBytes}. */
+    History readOn(Chain metalog, long maxBytes) {
         History history = this;
         List<Entry> entries;
         do {
@@ -60,10 +66,16 @@ record History(
                     ? metalog.readAfter(history.head.get(), ENTRIES_AT_ONCE)
                     : metalog.read(history.headBatch() + 1, ENTRIES_AT_ONCE);
             for (Entry entry : entries) {
-                history = history.plus(entry);
+                history = history.plus(entry, MetalogEntry.decode(entry.payload()));
             }
-        } while (entries.size() == ENTRIES_AT_ONCE);
+        } while (entries.size() == ENTRIES_AT_ONCE && history.heapBytes() <= maxBytes);
         return history;
+    }
+
+    long heapBytes() {
+        return batches.isEmpty()
+                ? 0
+                : batches.lastEntry().getValue().heapTo - batches.firstEntry().getValue().heapFrom;
     }
 
     long headBatch() {
@@ -80,14 +92,18 @@ record History(
         return found == null ? compactedSchemas : found.schemas;
     }
 
-    History plus(Entry entry) {
-        MetalogEntry decoded = MetalogEntry.decode(entry.payload());
+    History plus(Entry entry, MetalogEntry decoded) {
         long headPosition = end(headBatch()).position();
         if (decoded.after() != headPosition) {
             throw new DamagedLogException("Slot %d of the metalog starts after position %d, not %d."
                     .formatted(entry.slot(), decoded.after(), headPosition));
         }
-        var batch = new Batch(Span.of(entry, decoded), schemas(headBatch()).after(decoded.schemaChanges()));
+        long heap = batches.isEmpty() ? 0 : batches.lastEntry().getValue().heapTo;
+        var batch = new Batch(
+                Span.of(entry, decoded),
+                schemas(headBatch()).after(decoded.schemaChanges()),
+                heap,
+                heap + BYTES_PER_BATCH + (long) DECODED_SIZE * entry.payload().length);
         TreePMap<Long, Batch> longer = batches.plus(entry.slot(), batch);
         // While loading, the first entries still serve less than the version has compacted.
         Watermark nowServed = decoded.serveThrough() >= served.position() ? decoded.served() : served;

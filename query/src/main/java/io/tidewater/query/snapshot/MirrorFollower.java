@@ -79,9 +79,13 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** One round of every job. A failure of the store ends it early and shows in {@link #report}; others are thrown. */
     public void step() {
         try {
-            follower.followMetalog(Duration.ZERO);
-            follower.warmBatches();
-            follower.followVersions();
+            try {
+                follower.followMetalog(Duration.ZERO);
+                follower.warmBatches();
+            } finally {
+                // Only a newer version can make room for more batches.
+                follower.followVersions();
+            }
             failures.clear();
         } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
             failures.put("follow the logs", describe(e));
@@ -130,8 +134,8 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         gauges.put("memory_cache_loads_total", storage.memory().loads());
         gauges.put("disk_cache_bytes", storage.disk().usedBytes());
         gauges.put("fetched_bytes_total", storage.bytesFetched());
-        boolean serving = timeline.filter(
-                        now -> now.headCheck(Database.LIVE).sinceConfirmed().compareTo(Reads.LIMIT) < 0)
+        boolean serving = timeline.filter(now -> !now.isFull()
+                        && now.headCheck(Database.LIVE).sinceConfirmed().compareTo(Reads.LIMIT) < 0)
                 .isPresent();
         return new NodeReport(serving, false, problems, gauges);
     }

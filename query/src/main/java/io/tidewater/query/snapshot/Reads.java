@@ -77,7 +77,7 @@ final class Reads {
                 options.cancellation());
     }
 
-    /** How long ago the source was last known to hold nothing beyond the snapshot. */
+    /** How long ago the source last held nothing beyond the snapshot, if its clock and this node's agree. */
     Duration staleness(MirrorSnapshot snapshot) {
         // While the source is idle, heartbeats refresh live alone.
         Instant freshAsOf = follower.confirmed(Database.LIVE)
@@ -99,7 +99,10 @@ final class Reads {
                 }
                 return check.locate(patience);
             });
-            while (timeline.snapshot(database).position() < options.minPosition()
+            long locatedNanos = environment.nanoTime();
+            while ((timeline.snapshot(database).position() < options.minPosition()
+                            || (environment.nanoTime() - locatedNanos < limit.toNanos()
+                                    && awaitsProof(timeline.snapshot(database), options)))
                     && timeline.lostBecause().isEmpty()) {
                 options.cancellation().check();
                 if (!environment.await(timeline.nextEntry(), POLL)) {
@@ -134,13 +137,28 @@ final class Reads {
         }
     }
 
+    private boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
+        return follower.timeline()
+                .flatMap(timeline -> timeline.provenAge(snapshot.position()))
+                .filter(age -> age.compareTo(allowed) <= 0)
+                .isPresent();
+    }
+
+    /** Proofs trail the log by an entry or two. The clocks decide only whether one is worth waiting for. */
+    private boolean awaitsProof(MirrorSnapshot snapshot, ReadOptions options) {
+        Duration allowed = options.maxStaleness();
+        return allowed != null
+                && !isProvenFresh(snapshot, allowed)
+                && staleness(snapshot).compareTo(allowed) <= 0;
+    }
+
     private Snapshot admit(MirrorSnapshot snapshot, ReadOptions options) {
         Duration allowed = options.maxStaleness();
-        if (allowed != null && staleness(snapshot).compareTo(allowed) > 0) {
+        if (allowed != null && !isProvenFresh(snapshot, allowed)) {
             throw new ReadException(
                     Reason.TOO_STALE,
-                    "the data is %d ms old, and tidewater.max_staleness allows %d ms"
-                            .formatted(staleness(snapshot).toMillis(), allowed.toMillis()));
+                    "this node cannot prove that its data is within tidewater.max_staleness (%d ms); by the source's clock it is %d ms old"
+                            .formatted(allowed.toMillis(), staleness(snapshot).toMillis()));
         }
         // The read ends with the retention whether or not it would have met a missing file.
         long startNanos = environment.nanoTime();

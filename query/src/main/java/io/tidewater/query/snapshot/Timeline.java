@@ -3,6 +3,8 @@ package io.tidewater.query.snapshot;
 import io.tidewater.base.Environment;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
+import io.tidewater.query.snapshot.ProvenAges.Moment;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.VersionEntry;
@@ -19,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 final class Timeline {
     private final Environment environment;
     private final TableCaches caches;
+    private final long maxBatchBytes;
+    private final ProvenAges ages = new ProvenAges();
     private final HeadCheck metalog;
     private final HeadCheck versions;
     private volatile History history;
@@ -29,16 +33,18 @@ final class Timeline {
     private volatile long adoptedNanos;
     private Schemas appliedSchemas;
 
-    Timeline(VersionReader reader, Chain metalogChain, TableCaches caches, Environment environment) {
+    Timeline(
+            VersionReader reader, Chain metalogChain, TableCaches caches, long maxBatchBytes, Environment environment) {
+        this.maxBatchBytes = maxBatchBytes;
         this.environment = environment;
         this.caches = caches;
         adoptedNanos = environment.nanoTime();
         newestVersion = reader.poll();
-        history = History.load(newestVersion, metalogChain);
+        history = History.load(newestVersion, metalogChain, maxBatchBytes);
         live = history.served(caches);
         appliedSchemas = Schemas.applied(newestVersion);
         applied = targets(caches, newestVersion, appliedSchemas);
-        metalog = new HeadCheck(metalogChain, history.head(), environment, this::followBatch);
+        metalog = new HeadCheck(metalogChain, history.head(), environment, new MetalogListener());
         versions = new HeadCheck(reader.chain(), reader.lastEntry(), environment, this::followVersion);
     }
 
@@ -62,6 +68,16 @@ final class Timeline {
     /** It may not be confirmed yet. */
     MirrorSnapshot snapshot(Database database) {
         return database == Database.LIVE ? live : applied;
+    }
+
+    /** Whether so many batches wait for compaction that the node has stopped following the metalog. */
+    boolean isFull() {
+        return history.heapBytes() > maxBatchBytes;
+    }
+
+    /** At most how long ago the source had acknowledged nothing beyond the position. */
+    Optional<Duration> provenAge(long position) {
+        return ages.of(position, metalog.confirmedSlot(), Moment.now(environment));
     }
 
     /** Completes when either log next moves. */
@@ -90,7 +106,9 @@ final class Timeline {
     }
 
     private synchronized void followBatch(Entry entry) {
-        History longer = history.plus(entry);
+        MetalogEntry decoded = MetalogEntry.decode(entry.payload());
+        History longer = history.plus(entry, decoded);
+        decoded.freshness().ifPresent(ages::note);
         boolean moved = longer.servedBatch() != history.servedBatch()
                 || !longer.served().equals(history.served());
         history = longer;
@@ -121,5 +139,25 @@ final class Timeline {
         CompletableFuture<Void> waiting = nextEntry;
         nextEntry = new CompletableFuture<>();
         waiting.complete(null);
+    }
+
+    private final class MetalogListener implements HeadCheck.Listener {
+        @Override
+        public void accept(Entry entry) {
+            followBatch(entry);
+        }
+
+        @Override
+        public void foundAbsent(long slot, Moment asked) {
+            ages.noteAbsent(slot, asked);
+        }
+
+        @Override
+        public Optional<String> obstacle() {
+            return isFull()
+                    ? Optional.of(
+                            "so many batches wait for compaction that their descriptions fill its memory. Start an apply node, or raise query.heap")
+                    : Optional.empty();
+        }
     }
 }

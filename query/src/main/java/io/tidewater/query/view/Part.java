@@ -1,6 +1,7 @@
 package io.tidewater.query.view;
 
 import com.google.common.collect.Lists;
+import io.tidewater.query.cache.Waits;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
@@ -43,7 +44,8 @@ public sealed interface Part extends Statistics {
     record Target(CachedFile file, Deletes deletes, DeleteVectors vectors, long recency) implements Part {
         /** The deletes that are kept outside the log. Getting them may read the store. */
         Mask storedDeletes() {
-            return vectors.mask(new Deletes(deletes.stored(), Mask.NONE));
+            var stored = new Deletes(deletes.stored(), Mask.NONE);
+            return vectors.isAtHand(stored) ? vectors.mask(stored) : Waits.forStore(() -> vectors.mask(stored));
         }
 
         /** The deleted rows of a range, as bits that count from its start, or null if there are none. */

@@ -12,9 +12,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,8 +79,7 @@ class QueryEngineTest {
     @Test
     void aRowThatCouldExhaustTheHeapIsRefused() {
         assertThatThrownBy(
-                        () -> sum(
-                                "SELECT 1, s, s, s, s, s, s, s, s, s FROM (SELECT repeat('x', 60000000 + range) AS s FROM range(1))"))
+                        () -> sum("SELECT 1, s, s, s FROM (SELECT repeat('x', 60000000 + range) AS s FROM range(1))"))
                 .hasMessageContaining("a row of the result is larger than");
     }
 
@@ -119,6 +121,43 @@ class QueryEngineTest {
                 .hasMessageContaining("more memory and disk");
 
         assertThat(sum("SELECT * FROM range(1000000)")).isEqualTo(499_999_500_000L);
+    }
+
+    @Test
+    void theGuardSparesOlderAndYoungerQueriesBesideTheOneThatHoldsTheMemory() throws InterruptedException {
+        engine.close();
+        engine = new QueryEngine(new EngineLimits(
+                4,
+                Duration.ofMillis(20),
+                3,
+                Duration.ofHours(1),
+                3,
+                200 << 20,
+                dir.resolve("spill"),
+                SPILL_BYTES,
+                1 << 30,
+                0));
+        var over = new AtomicBoolean();
+        Cancellation untilOver = () -> {
+            if (over.get()) {
+                throw new IllegalStateException("cancelled");
+            }
+        };
+        String endless = "SELECT max(range) FROM range(1000000000000000)";
+        List<CompletableFuture<Long>> queries = new ArrayList<>();
+        for (String sql : List.of(endless, "SELECT quantile_disc(range, 0.5) FROM range(1000000000)", endless)) {
+            queries.add(CompletableFuture.supplyAsync(
+                    () -> sum(sql, untilOver), task -> Thread.ofPlatform().start(task)));
+            while (engine.gauges().get("heavy_queries_total").intValue() < queries.size()) {
+                Thread.sleep(5);
+            }
+        }
+
+        assertThatThrownBy(queries.get(1)::join).hasMessageContaining("more memory and disk");
+
+        over.set(true);
+        assertThatThrownBy(queries.get(0)::join).hasRootCauseMessage("cancelled");
+        assertThatThrownBy(queries.get(2)::join).hasRootCauseMessage("cancelled");
     }
 
     private long spilledBytes() {

@@ -15,6 +15,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.Eventually;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several people on one node: runaway queries, limits and grants. */
 @Timeout(300)
@@ -133,13 +136,32 @@ class SharingTest {
                 .containsExactly("5000020");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(length(body || n)) FROM documents, numbers",
+                "SELECT count(DISTINCT upper(body || n)) FROM documents, numbers",
+                "SELECT count(*) FROM (SELECT n, max(body) AS m FROM documents, numbers GROUP BY n) g WHERE length(m) > n",
+                "SELECT body, n FROM documents, numbers",
+                "SELECT length(string_agg(body, '')) FROM documents, numbers",
+                "SELECT max(length(repeat(body, 1 + n::int % 2))) FROM documents, numbers"
+            })
+    void copiesOfALargeValueFailTheirQueryAlone(String sql) throws SQLException {
+        commitDocument(16 << 20);
+
+        assertThat(failure(owner, sql)).isEqualTo("53200");
+
+        assertThat(rows(owner, "SELECT length(body || n) FROM documents, numbers WHERE n = 1"))
+                .containsExactly("16777217");
+        Eventually.until(
+                "the memory is given back",
+                () -> server.engine.gauges().get("engine_memory_bytes").longValue() < 64 << 20);
+    }
+
     /** Each of these once ended the process, since they pass the quick lane's memory while Java fills a chunk. */
     @Test
     void stringsLargerThanALanesMemoryAreRead() throws SQLException {
-        var column = new Column(1, "body", ColumnType.of(ColumnType.Kind.TEXT), false);
-        server.mirror.commit(
-                new TableSchema(2, 1, "public", "documents", List.of(column), List.of(1)),
-                RowBlock.of(BytesVector.of("x".repeat(64 << 20))));
+        commitDocument(64 << 20);
 
         assertThat(rows(owner, "SELECT length(body) FROM documents")).containsExactly("67108864");
         assertThat(rows(owner, "SELECT length(repeat('x', 60000000 + n::int)) FROM numbers WHERE n = 1"))
@@ -189,6 +211,13 @@ class SharingTest {
             assertThat(failure(ana, "SELECT pg_terminate_backend(" + ownersSession + ")"))
                     .isEqualTo("42501");
         }
+    }
+
+    private void commitDocument(int bytes) {
+        var column = new Column(1, "body", ColumnType.of(ColumnType.Kind.TEXT), false);
+        server.mirror.commit(
+                new TableSchema(2, 1, "public", "documents", List.of(column), List.of(1)),
+                RowBlock.of(BytesVector.of("x".repeat(bytes))));
     }
 
     private User addUser(String name, Grants grants) {

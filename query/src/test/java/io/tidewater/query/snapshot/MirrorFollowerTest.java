@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
 import io.tidewater.log.Entry;
 import io.tidewater.query.scan.Cancellation;
 import io.tidewater.query.scan.ReadException;
@@ -38,6 +40,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -45,6 +48,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorFollowerTest {
     private static final Duration RETENTION = Duration.ofMinutes(15);
@@ -200,9 +205,81 @@ class MirrorFollowerTest {
         assertFails(Reason.TOO_STALE, () -> node.begin(Database.LIVE, options));
 
         written.publish(0);
+        written.publish(0);
+        node.step();
 
         assertThat(node.begin(Database.LIVE, options).confirm()).isTrue();
         assertThat(node.begin(Database.APPLIED, options).confirm()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-300, 300})
+    void maxStalenessHoldsWhateverTheSourcesClockSays(int minutesWrong) {
+        written.sourceClockError = Duration.ofMinutes(minutesWrong);
+        var options = new ReadOptions(0, Duration.ofSeconds(30), false, Cancellation.NONE);
+        node.step();
+        written.publish(0);
+        written.publish(0);
+        node.step();
+        assertThat(node.begin(Database.LIVE, options).confirm()).isTrue();
+
+        environment.sleep(Duration.ofSeconds(31));
+
+        assertFails(Reason.TOO_STALE, () -> node.begin(Database.LIVE, options));
+    }
+
+    @Test
+    void aNodeStopsFollowingWhenUncompactedBatchesFillItsMemoryAndGoesOnAfterCompaction() {
+        var small = new MirrorFollower(
+                environment,
+                store,
+                written.id,
+                new FollowerOptions(1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10)));
+        small.step();
+        for (int key = 1; key <= 300; key++) {
+            publish("insert", key, key + 1, 10);
+            small.step();
+        }
+
+        assertFails(Reason.UNAVAILABLE, () -> small.begin(Database.LIVE, ReadOptions.DEFAULT));
+        assertThat(small.report().problems()).singleElement().asString().contains("Start an apply node");
+        assertThat(small.report().gauges().get(Gauges.CAPTURED_POSITION).longValue())
+                .isLessThan(100);
+        assertThat(small.begin(Database.APPLIED, ReadOptions.DEFAULT).confirm()).isTrue();
+
+        written.compact();
+        small.step();
+        small.step();
+        assertThat(Scans.rows(Scans.read(small, Database.LIVE), ALL)).hasSize(301);
+    }
+
+    @Test
+    void aQueryStopsWhileTheStoreIsSilentAndItsFetchServesTheNext() throws Exception {
+        var asked = new CountDownLatch(1);
+        var answer = new CountDownLatch(1);
+        var threaded =
+                new MirrorFollower(Environment.SYSTEM, store, written.id, FollowerOptions.inMemory(1 << 26, RETENTION));
+        threaded.step();
+        Snapshot snapshot = Scans.read(threaded, Database.LIVE);
+        store.follow((_, key) -> {
+            if (key.startsWith("files/")) {
+                asked.countDown();
+                Uninterruptibles.awaitUninterruptibly(answer);
+            }
+            return Fault.NONE;
+        });
+        Cancellation onceAsked = () -> {
+            if (asked.getCount() == 0) {
+                throw new IllegalStateException("cancelled");
+            }
+        };
+
+        assertThatThrownBy(
+                        () -> Scans.rows(snapshot.scan(List.of(ALL), onceAsked).getFirst()))
+                .hasMessage("cancelled");
+
+        answer.countDown();
+        assertThat(Scans.rows(snapshot, ALL)).hasSize(1);
     }
 
     @Test
@@ -242,7 +319,8 @@ class MirrorFollowerTest {
             written.change(TABLE, "insert", Map.of(KEY, number(key), AMOUNT, number(random.nextLong())));
         }
         written.publish(0);
-        var options = new FollowerOptions(100_000, 1 << 26, directory, RETENTION, Duration.ofMillis(10));
+        var options =
+                new FollowerOptions(100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10));
         var onDisk = new MirrorFollower(environment, store, written.id, options);
         onDisk.step();
         List<List<Value>> rows = Scans.rows(Scans.read(onDisk, Database.LIVE), ALL);
@@ -357,7 +435,7 @@ class MirrorFollowerTest {
                 dawdle();
             }
         });
-        var options = new FollowerOptions(1 << 24, 1 << 24, null, RETENTION, Duration.ofMillis(1));
+        var options = new FollowerOptions(1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1));
         long last = written.position() + 150;
         var finished = new AtomicLong();
         try (var first = new MirrorFollower(Environment.SYSTEM, store, written.id, options).startThreads();

@@ -9,6 +9,7 @@ import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyOrder;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.metalog.Freshness;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
@@ -41,6 +42,7 @@ import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
 import io.tidewater.testkit.MemoryStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,6 +59,7 @@ final class WrittenMirror {
     final MemoryStore store = new MemoryStore();
     final Model model = new Model();
     final Chain metalogChain;
+    Duration sourceClockError = Duration.ZERO;
 
     private final Environment environment;
     private final ChainWriter metalog;
@@ -125,13 +128,22 @@ final class WrittenMirror {
     /** Publishes the commits so far, and serves all but the last few batches. */
     void publish(int trailingBatches) {
         long after = batches.getLast().end().position();
-        var head = new Watermark(position, position, environment.now().toEpochMilli() * 1000);
+        var head = new Watermark(
+                position, position, environment.now().plus(sourceClockError).toEpochMilli() * 1000);
         servedBatches = Math.max(servedBatches, batches.size() + 1 - trailingBatches);
         Watermark served = servedBatches > batches.size()
                 ? head
                 : batches.get(servedBatches - 1).end().head();
         var entry = new MetalogEntry(
-                after, head, served, Optional.empty(), 0, unpublished, steps(after, position), List.of());
+                after,
+                head,
+                served,
+                Optional.empty(),
+                0,
+                unpublished,
+                steps(after, position),
+                List.of(),
+                Optional.of(new Freshness(metalog.last().slot(), position)));
         batches.add(Span.of(metalog.append(entry.encode()), entry));
         unpublished.clear();
     }

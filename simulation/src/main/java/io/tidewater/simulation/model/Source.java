@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.pcollections.TreePMap;
@@ -153,6 +154,11 @@ public final class Source {
         @Override
         public boolean stillLeads() {
             return ownTerm == term;
+        }
+
+        @Override
+        public OptionalLong acknowledgedPosition() {
+            return stillLeads() ? OptionalLong.of(position()) : OptionalLong.empty();
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.tidewater.table.metalog;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.SourceCursor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,7 +14,8 @@ final class MetalogCodec {
 
     static byte[] encode(MetalogEntry entry) {
         ByteOutput out = new ByteOutput();
-        List<String> objects = entry.objects();
+        List<String> objects = new ArrayList<>(entry.objects());
+        entry.freshness().ifPresent(freshness -> objects.add(freshness.note()));
         out.writeList(objects, out::writeString);
         out.writeVarLong(entry.after());
         entry.head().writeTo(out);
@@ -47,7 +49,8 @@ final class MetalogCodec {
                 in.readVarLong(),
                 in.readList(() -> SchemaChange.readFrom(in)),
                 in.readList(() -> new TableSteps(in.readVarInt(), in.readList(() -> Step.readFrom(in, readObject)))),
-                in.readList(in::readString));
+                in.readList(in::readString),
+                Freshness.among(objects));
         in.check(in.remaining() == 0, "bytes follow its end");
         in.check(
                 entry.after() <= entry.through() && entry.serveThrough() <= entry.through(),

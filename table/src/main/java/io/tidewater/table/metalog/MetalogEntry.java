@@ -18,6 +18,7 @@ import java.util.Optional;
  *     and the rest are pending
  * @param tables in ascending order of id
  * @param voidedObjects chunks of transactions that rolled back, which no entry will ever name otherwise
+ * @param freshness the latest that capture knows, which may lie beyond this batch
  */
 public record MetalogEntry(
         long after,
@@ -27,7 +28,8 @@ public record MetalogEntry(
         long totalRows,
         List<SchemaChange> schemaChanges,
         List<TableSteps> tables,
-        List<String> voidedObjects) {
+        List<String> voidedObjects,
+        Optional<Freshness> freshness) {
 
     /** The state of a mirror that holds nothing yet. */
     public static final MetalogEntry EMPTY =
@@ -37,6 +39,19 @@ public record MetalogEntry(
         schemaChanges = List.copyOf(schemaChanges);
         tables = List.copyOf(tables);
         voidedObjects = List.copyOf(voidedObjects);
+    }
+
+    /** One that says nothing of freshness. */
+    public MetalogEntry(
+            long after,
+            Watermark head,
+            Watermark served,
+            Optional<SourceCursor> cursor,
+            long totalRows,
+            List<SchemaChange> schemaChanges,
+            List<TableSteps> tables,
+            List<String> voidedObjects) {
+        this(after, head, served, cursor, totalRows, schemaChanges, tables, voidedObjects, Optional.empty());
     }
 
     public long through() {

@@ -29,6 +29,11 @@ public final class DeleteVectors {
         return deletes.stored().map(this::load).orElse(Mask.NONE).union(deletes.recent());
     }
 
+    /** Whether {@link #mask} would need no request just now. */
+    public boolean isAtHand(Deletes deletes) {
+        return deletes.stored().map(cache.asMap()::containsKey).orElse(true);
+    }
+
     /** Saves reading back a vector that this node has just stored. */
     public void remember(Deletes.Stored stored, Mask mask) {
         cache.put(stored, mask);

@@ -1,0 +1,25 @@
+package io.tidewater.table.metalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Every commit that the source acknowledged before {@code slot} of the metalog was created is at or before
+ * {@code position}. A reader that once found that slot absent so knows the position's age without the source's clock.
+ */
+public record Freshness(long slot, long position) {
+    private static final String WORD = "fresh ";
+
+    /** It is stored after the names of an entry's objects, where the first release passes over it. */
+    String note() {
+        return WORD + slot + " " + position;
+    }
+
+    static Optional<Freshness> among(List<String> names) {
+        if (names.isEmpty() || !names.getLast().startsWith(WORD)) {
+            return Optional.empty();
+        }
+        String[] words = names.getLast().split(" ", -1);
+        return Optional.of(new Freshness(Long.parseLong(words[1]), Long.parseLong(words[2])));
+    }
+}
