@@ -245,12 +245,12 @@ final class Follower implements AutoCloseable {
         }
     }
 
-    /** Any thread may ask. */
     /** See {@link io.tidewater.capture.ChangeSource#acknowledgedPosition}. */
     CompletableFuture<Long> acknowledgedPosition() {
         return housekeeper.nextLogEnd().thenApply(end -> end + start.positionShift());
     }
 
+    /** Any thread may ask. */
     Progress progress() {
         return new Progress(
                 start.recovery().filter(_ -> !hasPublished),
