@@ -15,6 +15,16 @@ The price is that target files carry four change columns, and a file of updates 
 Memory is bounded by the merge, not by the round. A merge holds one row group of each input, each file says how large its largest group is when decoded, and a pass takes as many inputs as fit a twelfth of the heap.
 A giant transaction is only more passes. Small files of all tables share packs, so a round makes a few objects however many tables there are.
 
+Both were built. Commit `8287f88` writes each change file's surviving rows again, as target files of their own. `DrainBenchmark` below ran them alternately,
+on 24M rows with four cores of a shared machine:
+
+| | million rows/s | CPU-s per million rows | MB written per million | requests per million |
+|---|---|---|---|---|
+| **adopt** | 3.08, 3.30, 2.02 | 0.81, 0.81, 0.76 | 13.8 | 23 to 25 |
+| rewrite | 2.04, 1.80, 1.64 | 1.03, 1.10, 1.09 | 23.9 | 29 to 30 |
+
+Rewritten target files are 27% smaller, but the feed keeps the change files anyway. The effect on queries was not measured.
+
 ## Figures
 
 `DrainBenchmark` in apply's tests runs a real node over a store on disk with S3's median delays. Rows have eleven columns. The JVM saw six cores. CPU is the whole process's, from a cold JVM.
@@ -29,7 +39,7 @@ Single runs on a shared 32-core AMD EPYC at a load of about 40.
 | the load | UUID | 1 GB | 4.1M | 0.68 | 14.5 |
 | the update | UUID | 1 GB | 2.3M | 1.04 | 19.9 |
 
-Four times the peak is 2.45M rows/s, which one node exceeds. Passes run in parallel within a table as well as across tables, so apply's work is not spread over nodes, apart from target compaction.
+Four times the peak is 2.45M rows/s, which one node exceeds. Passes and [rounds](draining-a-backlog.md) run in parallel, within a table as well as across tables, so apply's work is not spread over nodes, apart from target compaction.
 
 On the real cluster, `tidewater bench --rate 6000 --start-rows 3M` for 60 s, with the machine's load near 100, gave these for both apply nodes together. Every answer was right.
 

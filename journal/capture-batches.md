@@ -33,7 +33,7 @@ so it was left. Skipping the standard footer in small segments would be the next
 ## Bounded memory
 
 Sizes count a row's bytes plus 8 for each column, since narrow rows grow the most as vectors. A batch is cut at 48 MB of that, an open transaction is uploaded in chunks of the same size,
-and all open transactions together keep at most twice that. Reading stops while an eighth of the heap is in flight. Batches stay small in a backlog, and those that are ready together share an entry,
+and all open transactions together keep at most twice that. Reading stops while an eighth of the heap is in flight, where a batch that is encoded counts only its files. Batches stay small in a backlog, and those that are ready together share an entry,
 so the one append at a time (about 100 ms) does not limit a drain.
 
 A transaction of 50M rows went through in 22 s with a 384 MB heap. Its entry was 36 KB, and was published 0.25 s after its commit.

@@ -28,15 +28,3 @@ behind. Each cached block is now synced as it is written. No run of two minutes 
 
 The third run (`6c99b78`) had no such stall. Its longest gap between commits was 244 ms and its commit p99 139 ms, which still misses the gate of 100 ms.
 What is left has not been profiled. The disk takes about 200 MB/s throughout, about half of it from the source.
-
-## Draining a backlog: a miss
-
-`tidewater bench drain --start-rows 2M --warm-up 10s --rows 20M --analysts 20`, alternately:
-
-| commit | million rows/s | CPU-s for each million |
-|---|---|---|
-| `7b8dd97` | 0.96 (contended host), 1.19, 1.15 | 3.2, 2.4, 2.5 |
-| `71cf479` | 1.02, 1.07, 1.06 | 3.3, 3.0, 3.2 |
-
-The target is 2.5M rows/s, and the later commit is a little slower and dearer. It has not been profiled. Alone, capture drains 6.1M rows/s and apply 3.5M.
-The 19 s here include a store that has just restarted, with cold code, and up to 10 s of `apply.interval`, so a larger backlog is the first thing to try.

@@ -41,8 +41,34 @@ The first three times are for one round, which comes every 10 s.
 What failed first: with 400,000 files the benchmark's 140 rounds did not end in 100 s. Lookup, planning and indexing each walked all files, and every file's statistics were decoded on load.
 Now files are shelved by key range, planning looks at the newest 1,024 and at all only as often as keeps the average flat, and statistics stay encoded until someone asks.
 
-**The miss:** a round is cheap but not flat, at 0.05 s for 400 files and 0.23 s for 400,000. A node's start and its heap still grow with the number of files, and a checkpoint with them. Entries between checkpoints grow in step, so that checkpoints cost a bounded share.
-The log's own age costs nothing, since entries behind the checkpoint are deleted, but the feed's files count like any others. To make start-up flat, old files would have to move into pages that a reader loads only when a query's bounds reach them. That is not built.
+## A round that does not grow
+
+That still left a round at 0.03 s for 400 files and 0.20 s for 400,000. We expected a walk over all files, and there was none: three duties each looked at up to 1,024 files of every table, and 60 tables reached that.
+
+| duty | now | ms a round: 400 files | 40,000 | 400,000 | before, at 400,000 |
+|---|---|---|---|---|---|
+| Apply | Files are shelved by age in doubling sizes, each shelf under a tree of key ranges. | 3.1 | 3.9 | 5.5 | 21.9 |
+| Compact tables | It looks at the newest 32, and four times as deep in every fourth round. | 15.9 | 24.1 | 30.2 | 133.1 |
+| Index keys | It looks at old files only when a large run has joined them. | 0.2 | 0.4 | 0.4 | 38.2 |
+| All duties | | 26 | 37 | 44 | 199 |
+
+What is left grows with the logarithm. A term's first round looks at every file, and is not in these means. The price is that an old, mostly deleted file of a table with 130,000 is noticed within 11 hours, not 20 minutes.
+
+A query node merged every file's statistics again for the first selective query after each version. Its tree's nodes now end at files chosen by hash, so that they outlast versions with their statistics.
+That query's pruning took 0.4 ms at 13,000 files and 13 ms at 130,000, and now takes 0.06 and 0.1 ms.
+
+**The miss:** a node's start (1.7 s at 2 TB and at 20 TB, with no store delay) and its heap still grow with the number of files, and a checkpoint with them. So does a query node's background work on each version; building the tree alone takes 28 ms for 130,000 files.
+The log's own age costs nothing, since entries behind the checkpoint are deleted, and the feed's files stop growing at `changes.retention`. To make start-up flat, old files would have to move into pages that a reader loads only when a query's bounds reach them.
+Then folding an entry could need the store, and the counts of uses could not be kept by every reader. That is not built.
+
+## Data or uptime
+
+Over 30 minutes, while a table grew from 10M to 94M rows, apply's process grew from 1.2 to 2.0 GB and the objects from 769 to 933. To tell the causes apart, `ApplyTest` updates a table of fixed size for 600 rounds.
+
+- **Memory followed uptime.** The key cache kept the keys of replaced files until it reached a quarter of the heap: 2.1 MB after 100 rounds and 12.6 MB after 600. A sweep now drops them whenever the cache has grown by half, and it peaks at 0.15 MB.
+- **Objects follow the data, apart from floor markers.** Without them the peak was 153 in the first 100 rounds and in the rest. At that run's retention of 30 s, markers explain up to 110 of its 164.
+
+Markers cannot be deleted while a reader proves the floor with one GET. An absent key may have been deleted, and a present one may have been created again by a late request. Only a listing is safe, at twelve times the price for every head check.
 
 ## What is left to leak
 

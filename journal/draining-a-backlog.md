@@ -1,0 +1,50 @@
+# Draining a backlog
+
+## The problem
+
+A backlog should reach the target tables at 2.5M rows/s. Alone, capture drained 6.1M rows/s and apply 3.5M, but the cluster managed 1.0 to 1.2M
+(`7b8dd97`: 0.96, 1.19, 1.15; `71cf479`: 1.02, 1.07, 1.06). We blamed the store's cold start and `apply.interval`. All runs here are
+
+    tidewater bench drain --start-rows 2M --warm-up 10s --rows 20M --analysts 20
+
+on 32-core AMD EPYC virtual machines. Positions and CPU time, sampled through one run of `94abb5e`, showed that the stages ran one after another:
+
+| seconds | what happened |
+|---|---|
+| 0 to 6.6 | Capture drained the log. Apply did one small round, and began its interval. |
+| 6.6 to 8.7 | Apply waited for the interval to end. |
+| 8.7 to 16 | One round merged nearly everything. It had few passes, since they are cut by memory, so mostly two or three cores worked. |
+| 16 to 18.6 | The last files were uploaded, keys were matched, and two versions were written. |
+
+So the interval cost only 2 s of waiting. What cost 10 s was that no merging overlapped with capture.
+
+## The clock was wrong, in our favour
+
+It started when a store node reported that it served, which it does only after checking its disk. The store takes requests before that: in the run above, capture had
+already published about 3.5M of the 20M rows. The clock now starts when the store has a leader, about a second earlier. The run prints the old starting point as `store_checked`.
+
+Two small errors remain, in opposite directions. Capture has encoded about a second of traffic before it notices the outage, and apply also finishes up to an interval of earlier rows that are not counted.
+
+## The choice
+
+A mirror that keeps up still has one round in each interval. One that is behind starts a round for each million rows as they arrive. Rounds merge side by side within half of the heap,
+even before query nodes serve their batches, and the one committer publishes them in order.
+
+Apply knows that it is behind when commit times advance faster than its own clock, when the store was away, when a full round is waiting, or when the source goes idle after a burst.
+Comparing commit times with the wall clock would be simpler, but a source whose clock is 10 s slow would then keep it in a hurry for ever.
+
+Work is spread by table and by time, not by key range. Capture's segments have only a few row groups, and those of updates span all keys, so each range would decode most of them again. That was reasoned and not built.
+The price of slices is smaller files, which target compaction merges later. That work is mostly outside the timed window.
+
+## The bottleneck, as it moved
+
+Single runs on a machine whose load was 40 to 90, by the new clock.
+
+| commit | change | million rows/s | all captured after | the next limit |
+|---|---|---|---|---|
+| `9c5f8bc` | Rounds side by side. An encoded batch counts only its files against capture's memory. | 2.6 to 2.8 | 5.6 to 6.1 s | Capture's reading thread: 39% decompressing, 14% loading the log. |
+| `b63c4cb` | One helper loads and decompresses ahead. | 2.7 | 6.2 s | The helper, it seems: the reader was never blocked by uploads. |
+| `018b605` | Several helpers decompress. With 90% amendments: | 2.4 | 4.9 s | One thread matched keys for 1.6 s. A round that the outage had caught took 3.9 s. |
+| `43ffaff` | Keys are matched on several threads, and a failed round is retried in smaller passes. The same traffic: | 3.1 | 4.5 s | |
+
+Our first version started all rounds again when one failed. A store that is just coming back fails one quite often, which cost 1.4 s.
