@@ -1,6 +1,9 @@
 package io.tidewater.dialect;
 
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgType;
 
 /**
  * A column of the answer, as PostgreSQL describes it. The engine delivers it in the natural type for {@code type}, with
@@ -8,4 +11,15 @@ import io.tidewater.dialect.type.SqlType;
  *
  * @param modifier PostgreSQL's {@code atttypmod}, or -1
  */
-public record ResultColumn(String name, SqlType type, int modifier) {}
+public record ResultColumn(String name, SqlType type, int modifier) {
+    /** The column as the protocol describes it. */
+    public Field field() {
+        return PgType.byOid(type.oid())
+                .map(known -> new Field(name, new DataType(known, modifier)))
+                .orElseGet(() -> new Field(
+                        name,
+                        DataType.of(PgType.TEXT),
+                        new Field.Printed(
+                                type.scalar().identity(), !type.scalar().equals(type))));
+    }
+}

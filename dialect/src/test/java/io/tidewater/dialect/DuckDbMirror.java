@@ -7,9 +7,8 @@ import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
@@ -109,7 +108,8 @@ final class DuckDbMirror implements AutoCloseable {
     }
 
     private static String typeName(SqlType type) {
-        return PgType.byOid(type.oid()).map(PgType::typeName).orElse("text");
+        return (type.scalar().equals(type) ? "" : "_")
+                + type.scalar().identity().typeName();
     }
 
     /** Insists on the engine types that {@link ResultColumn} promises. */
@@ -149,7 +149,10 @@ final class DuckDbMirror implements AutoCloseable {
         List<Relation.Attribute> columns = new ArrayList<>();
         List<Integer> key = new ArrayList<>();
         for (List<String> column : rows(postgres, """
-                SELECT attname, CASE typtype WHEN 'e' THEN 'enum ' ELSE '' END || format_type(atttypid, atttypmod), attnum = ANY(conkey)
+                SELECT attname, coalesce((SELECT 'enum(' || string_agg(quote_literal(enumlabel), ',' ORDER BY enumsortorder) || ') '
+                        FROM pg_enum WHERE enumtypid IN (t.oid, typelem)), '')
+                    || CASE typtype WHEN 'd' THEN format_type(typbasetype, typtypmod) ELSE format_type(atttypid, atttypmod) END,
+                    attnum = ANY(conkey)
                 FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
                 WHERE attrelid = '%s'::regclass AND attnum > 0 ORDER BY attnum""".formatted(name))) {
             columns.add(new Relation.Attribute(columns.size() + 1, column.get(0), columnType(column.get(1))));
@@ -176,7 +179,7 @@ final class DuckDbMirror implements AutoCloseable {
     }
 
     private static SqlType columnType(String name) {
-        DataType fixed = name.startsWith("numeric(") ? TypeNames.parse(name) : null;
+        DataType fixed = name.startsWith("numeric(") ? TypeName.parse(name).resolve() : null;
         return fixed != null ? SqlType.numeric(fixed.precision(), fixed.scale()) : SqlType.parse(name);
     }
 

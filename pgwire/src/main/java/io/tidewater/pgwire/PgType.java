@@ -10,7 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL types that can cross the wire, with their catalog identities. */
-public enum PgType {
+public enum PgType implements TypeIdentity {
     BOOL(16, "bool", "boolean", 1),
     BYTEA(17, "bytea", "bytea", -1),
     /** The one-byte {@code "char"} of the catalogs. */
@@ -69,13 +69,11 @@ public enum PgType {
         for (PgType type : values()) {
             BY_OID.put(type.oid, type);
             BY_NAME.put(type.typeName, type);
-            BY_NAME.put(type.sqlName, type);
+
             if (type.element != null) {
                 ARRAYS.put(type.element, type);
             }
         }
-        BY_NAME.putAll(Map.of("int", INT4, "decimal", NUMERIC, "dec", NUMERIC, "float", FLOAT8, "char", BPCHAR));
-        BY_NAME.put("char varying", VARCHAR);
     }
 
     private final int oid;
@@ -104,21 +102,27 @@ public enum PgType {
         return Optional.ofNullable(BY_OID.get(oid));
     }
 
-    /** Finds a type by any of its lower-case names, such as {@code int}, {@code int4} or {@code integer[]}. */
+    /** Finds a type by its name in {@code pg_type}. */
     public static Optional<PgType> byName(String name) {
         return Optional.ofNullable(BY_NAME.get(name));
     }
 
+    @Override
     public int oid() {
         return oid;
     }
 
-    /** {@code pg_type.typname}, such as {@code int4}. */
+    @Override
+    public int arrayOid() {
+        return array().map(PgType::oid).orElse(0);
+    }
+
+    @Override
     public String typeName() {
         return typeName;
     }
 
-    /** The name that {@code format_type} and error messages use, such as {@code integer}. */
+    @Override
     public String sqlName() {
         return sqlName;
     }

@@ -13,7 +13,7 @@ import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.codec.Codecs;
 import io.tidewater.pgwire.sql.Quoting;
-import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
@@ -287,7 +287,7 @@ final class MirrorRig implements AutoCloseable {
             case NUMERIC -> DataType.numeric(type.precision(), type.scale());
             case DOUBLE -> DataType.of(PgType.FLOAT8);
             case OTHER -> DataType.of(PgType.TEXT);
-            default -> TypeNames.parse(type.kind().name());
+            default -> TypeName.parse(type.kind().name()).resolve();
         };
         return Codecs.format(printed, datum, ZoneOffset.UTC);
     }

@@ -11,15 +11,18 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.UserType;
+import io.tidewater.pgwire.sql.TypeName;
 import java.time.ZoneId;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The analysis of one statement, and what its parts share. */
 public final class Analysis {
@@ -36,8 +39,9 @@ public final class Analysis {
     final ParameterTypes parameters;
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
-    final Set<SqlType> columnTypes = new HashSet<>();
+    final Set<SqlType> columnTypes = new LinkedHashSet<>();
     private int steps;
+    private int unreachable;
 
     private Analysis(List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
         this.catalog = catalog;
@@ -71,9 +75,26 @@ public final class Analysis {
         return new ExpressionAnalyzer(this, scope);
     }
 
-    /** An enum is known by the columns that have it. */
-    Optional<SqlType> enumType(String name) {
-        return Optional.of(SqlType.named(Kind.ENUM, name)).filter(columnTypes::contains);
+    /** A type of the source database is known by the columns that have it, and so only to those who may read one. */
+    Optional<SqlType> userType(TypeName name) {
+        return columnTypes.stream()
+                .map(SqlType::scalar)
+                .filter(type -> type.identity() instanceof UserType user
+                        && user.typeName().equals(name.name())
+                        && user.schema().equals(Objects.requireNonNullElse(name.schema(), "public")))
+                .findFirst();
+    }
+
+    /** Analyzes a part that constants before it have or have not ruled out. */
+    <T> T part(boolean ruledOut, Supplier<T> analysis) {
+        unreachable += ruledOut ? 1 : 0;
+        T result = analysis.get();
+        unreachable -= ruledOut ? 1 : 0;
+        return result;
+    }
+
+    boolean isReachable() {
+        return unreachable == 0;
     }
 
     void step() {

@@ -55,8 +55,10 @@ final class CallAnalyzer {
         if (!Character.isLetter(name.charAt(0)) && !name.startsWith("_") && expressions.scope.arguments() == null) {
             throw PgException.unsupported("function " + name);
         }
-        List<Expr> arguments = new ArrayList<>(
-                expressions.all(name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments()));
+        List<Expr> arguments = new ArrayList<>(expressions.until(
+                name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments(),
+                value -> value != null && name.equals("coalesce"),
+                expressions::analyze));
         Node.Clauses clauses = call.clauses();
         Optional<Expr> special = clauses.equals(Node.Clauses.NONE)
                 ? special(name, arguments).or(() -> defined(name, arguments))

@@ -10,6 +10,7 @@ import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
@@ -22,6 +23,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,24 @@ final class ExpressionAnalyzer {
         this.scope = scope;
     }
 
+    /** PostgreSQL computes constants while it plans, and so fails on one even if no row would have come to it. */
     Expr analyze(Node node) {
+        Expr value = meaning(node);
+        return scope.arguments() == null && analysis.isReachable() ? Evaluator.constant(value) : value;
+    }
+
+    /** Analyzes terms of which the first that is decisive rules out the rest. */
+    List<Expr> until(List<Node> terms, Predicate<@Nullable Object> decisive, Function<Node, Expr> analyzer) {
+        List<Expr> values = new ArrayList<>();
+        boolean decided = false;
+        for (Node term : terms) {
+            values.add(analysis.part(decided, () -> analyzer.apply(term)));
+            decided |= decisive.test(values.getLast().constant());
+        }
+        return values;
+    }
+
+    private Expr meaning(Node node) {
         analysis.step();
         var predicates = new PredicateAnalyzer(this);
         return Decimals.tighten(
@@ -166,7 +186,8 @@ final class ExpressionAnalyzer {
     }
 
     private List<Expr> conditions(List<Node> terms, String place) {
-        return terms.stream().map(term -> condition(analyze(term), place)).toList();
+        return until(
+                terms, value -> Objects.equals(value, place.equals("OR")), term -> condition(analyze(term), place));
     }
 
     private Expr numeral(String digits) {
@@ -265,15 +286,18 @@ final class ExpressionAnalyzer {
                 choice.subject() == null ? null : Casts.known(functions, Choices.once(analyze(choice.subject())));
         List<Expr> conditions = new ArrayList<>();
         List<Expr> results = new ArrayList<>();
+        boolean decided = false;
         for (Node.When branch : choice.branches()) {
-            Expr test = analyze(branch.condition());
-            conditions.add(
-                    subject == null
-                            ? condition(test, "CASE/WHEN")
-                            : Comparisons.compare(functions, Comparison.EQUAL, subject, test));
-            results.add(analyze(branch.result()));
+            Expr test = analysis.part(decided, () -> analyze(branch.condition()));
+            Expr holds = subject == null
+                    ? condition(test, "CASE/WHEN")
+                    : Comparisons.compare(functions, Comparison.EQUAL, subject, test);
+            conditions.add(holds);
+            boolean never = (holds instanceof Expr.Constant && !holds.equals(Core.TRUE)) || test.isNull();
+            results.add(analysis.part(decided || never, () -> analyze(branch.result())));
+            decided |= holds.equals(Core.TRUE);
         }
-        results.add(analyze(choice.otherwise()));
+        results.add(analysis.part(decided, () -> analyze(choice.otherwise())));
         Expr chosen = Choices.when(functions, conditions, results);
         refuseSets(chosen, "CASE");
         return chosen;
@@ -283,6 +307,11 @@ final class ExpressionAnalyzer {
         if (!BYTE_ORDERS.contains(collate.collation())) {
             throw PgException.unsupported("collation \"" + collate.collation() + "\"");
         }
-        return analyze(collate.value());
+        Expr value = analyze(collate.value());
+        Kind kind = value.type().scalar().kind();
+        if (!kind.isString() && kind != Kind.UNKNOWN) {
+            throw new PgException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + value.type());
+        }
+        return value;
     }
 }

@@ -22,6 +22,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -66,10 +67,14 @@ final class FromAnalyzer {
                         derived.alias());
             case Source.Function function -> function(function, outer.inner(before));
             case Source.Join join -> join(join, before);
+            case Source.Renamed renamed -> aliased(item(renamed.join(), before), "", renamed.alias());
         };
     }
 
     private static Input aliased(Input rows, String name, Source.@Nullable Alias alias) {
+        if (alias != null && !alias.types().isEmpty()) {
+            throw PgException.unsupported("a column definition list for this function or table");
+        }
         return alias == null ? rows.named(name, List.of()) : rows.named(alias.name(), alias.columns());
     }
 
@@ -85,13 +90,21 @@ final class FromAnalyzer {
                         () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
                                 .at(source.offset()));
         return switch (relation) {
-            case Relation.View view ->
-                aliased(
+            case Relation.View view -> {
+                Input rows = aliased(
                         analysis.queries
                                 .analyze(Parser.query(view.sql()), Scope.ofDefinition(List.of()))
                                 .asInput(functions),
                         source.name(),
                         source.alias());
+                yield source.alias() != null
+                        ? rows
+                        : new Input(
+                                rows.plan(),
+                                Namespace.of(new Namespace.Table(
+                                        view.schema(), view.name(), rows.names().columns(), List.of(), false, false)),
+                                rows.order());
+            }
             case Relation.Table table -> scan(table, source);
         };
     }
@@ -116,11 +129,26 @@ final class FromAnalyzer {
         Namespace.Table visible = named.names().tables().getFirst();
         return new Input(
                 named.plan(),
-                Namespace.of(new Namespace.Table(visible.name(), visible.columns(), key, false, false)),
+                Namespace.of(new Namespace.Table(
+                        source.alias() == null ? table.schema() : "",
+                        visible.name(),
+                        visible.columns(),
+                        key,
+                        false,
+                        false)),
                 List.of());
     }
 
     private Input function(Source.Function source, Scope scope) {
+        Source.Alias alias = source.alias();
+        if (alias != null
+                && !alias.types().isEmpty()
+                && !source.ordinality()
+                && source.call() instanceof Node.Call call
+                && call.name().matches("jsonb?_to_record(set)?")
+                && call.arguments().size() == 1) {
+            return records(call, alias, scope);
+        }
         ExpressionAnalyzer expressions = analysis.expressions(scope);
         String function = new ColumnNames(expressions).of(source.call());
         String name = source.alias() == null ? function : source.alias().name();
@@ -152,8 +180,40 @@ final class FromAnalyzer {
                 source.alias());
         return new Input(
                 rows.plan(),
-                Namespace.of(new Namespace.Table(name, rows.names().columns(), List.of(), false, scalar)),
+                Namespace.of(new Namespace.Table("", name, rows.names().columns(), List.of(), false, scalar)),
                 List.of());
+    }
+
+    /** The members of JSON objects, as the columns of a definition list. */
+    private Input records(Node.Call call, Source.Alias alias, Scope scope) {
+        String json = call.name().replaceFirst("_.*", "");
+        Expr argument = Coercion.require(
+                functions,
+                analysis.expressions(scope).analyze(call.arguments().getFirst()),
+                SqlType.parse(json),
+                call.name());
+        Expr objects = call.name().endsWith("set") ? functions.call(json + "_array_elements", argument) : argument;
+        Input rows = Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(new NamedValue("", objects)))
+                .asInput(functions);
+        List<NamedValue> columns = new ArrayList<>();
+        for (TypeName type : alias.types()) {
+            String name = alias.columns().get(columns.size());
+            if (type.array()) {
+                throw PgException.unsupported("an array in a column definition list");
+            }
+            Expr member =
+                    functions.call("#member", rows.names().columns().getFirst().value(), Expr.text(name));
+            String source = type.name().startsWith("json") ? "CASE WHEN $1::text <> 'null' THEN $1 END" : "$1 #>> '{}'";
+            Expr text = functions.inline(source, List.of(member));
+            if (!type.modifiers().isEmpty() && type.resolve().base().isString()) {
+                text = functions.call(
+                        "#within_length", text, Expr.integer(type.resolve().length()));
+            }
+            Expr value = analysis.expressions(Scope.ofDefinition(List.of(text)))
+                    .analyze(new Node.Cast(new Node.Parameter(0), type));
+            columns.add(new NamedValue(name, value, CastAnalyzer.modifier(type)));
+        }
+        return Rows.of(rows.plan(), List.of(), columns).asInput(functions).named(alias.name(), List.of());
     }
 
     /** A series of integers streams, however long it is. */

@@ -18,11 +18,12 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
     static final Namespace EMPTY = new Namespace(List.of(), List.of());
 
     /**
+     * @param schema what may qualify its name; empty if nothing may
      * @param key the values that decide all the others; empty if none are known to
      * @param padded whether an outer join may put nulls in place of its row
      * @param scalar whether its name alone means its one column, as a function's does
      */
-    record Table(String name, List<NamedValue> columns, List<Expr> key, boolean padded, boolean scalar) {
+    record Table(String schema, String name, List<NamedValue> columns, List<Expr> key, boolean padded, boolean scalar) {
         /** What the table's name means as a value. */
         Expr row() {
             if (scalar) {
@@ -39,7 +40,7 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
     }
 
     static Namespace of(String table, List<NamedValue> columns) {
-        return of(new Table(table, columns, List.of(), false, false));
+        return of(new Table("", table, columns, List.of(), false, false));
     }
 
     static Namespace of(Table table) {
@@ -61,7 +62,7 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
     Namespace padded() {
         return new Namespace(
                 tables.stream()
-                        .map(table -> new Table(table.name, table.columns, table.key, true, table.scalar))
+                        .map(table -> new Table(table.schema, table.name, table.columns, table.key, true, table.scalar))
                         .toList(),
                 columns);
     }

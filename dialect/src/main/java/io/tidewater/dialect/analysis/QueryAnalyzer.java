@@ -3,6 +3,7 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
+import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -18,7 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Analyzes WITH, VALUES and set operations. */
 final class QueryAnalyzer {
@@ -118,7 +121,7 @@ final class QueryAnalyzer {
             }
         }
         if (!union.all()) {
-            requireOwnKeys("a recursive UNION", slots);
+            requireOwnKeys(slots);
         }
         definition.table.recur(new Plan.Combination(SetOperator.UNION, union.all(), start, fill(next, slots)));
         return Optional.of(definition);
@@ -132,7 +135,9 @@ final class QueryAnalyzer {
                 .map(Slot::new)
                 .toList();
         if (operator != SetOperator.UNION) {
-            requireOwnKeys(operator.name(), slots);
+            if (!slots.stream().allMatch(this::isOwnKey)) {
+                return byCounting(combination, left, right, slots);
+            }
             return input(
                     new Plan.Combination(operator, combination.all(), fill(left, slots), fill(right, slots)), left);
         }
@@ -145,6 +150,40 @@ final class QueryAnalyzer {
                 .map(column -> column.with(distinct.rewrite(column.value())))
                 .toList();
         return new Input(distinct.plan(List.of()), Namespace.of("", columns), List.of());
+    }
+
+    /** INTERSECT or EXCEPT for types that the engine cannot compare: groups both sides' rows, and counts each side's. */
+    private Input byCounting(Query.Combination combination, Rows left, Rows right, List<Slot> slots) {
+        Functions functions = analysis.functions;
+        var side = new Slot(SqlType.INT4);
+        BiFunction<Rows, Integer, Plan.Select> marked = (rows, mark) -> {
+            Plan.Select select = fill(rows, slots);
+            return select.projecting(
+                    Stream.concat(select.outputs().stream(), Stream.of(new Projection(side, Expr.integer(mark))))
+                            .toList());
+        };
+        var both = new Plan.Combination(SetOperator.UNION, true, marked.apply(left, 1), marked.apply(right, 0));
+        var groups =
+                new Aggregation(functions, new Input(both, Namespace.EMPTY, List.of()), List.of(List.copyOf(slots)));
+        List<NamedValue> columns = IntStream.range(0, slots.size())
+                .mapToObj(i -> new NamedValue(left.columns().get(i).name(), groups.rewrite(slots.get(i))))
+                .toList();
+        String copies = combination.operator() == SetOperator.INTERSECT
+                ? "least(sum($1), sum(1 - $1)" + (combination.all() ? ")" : ", 1)")
+                : combination.all() ? "sum($1) - sum(1 - $1)" : "min($1)";
+        Expr series = groups.rewrite(functions.inline("generate_series(1, " + copies + ")", List.of(side)));
+        Input repeated = Rows.of(
+                        groups.plan(List.of()),
+                        List.of(),
+                        Stream.concat(columns.stream(), Stream.of(new NamedValue("", series)))
+                                .toList())
+                .asInput(functions);
+        return new Input(
+                repeated.plan(), Namespace.of("", repeated.names().columns().subList(0, slots.size())), List.of());
+    }
+
+    private boolean isOwnKey(Slot slot) {
+        return Comparisons.equalityKey(analysis.functions, slot).equals(slot);
     }
 
     private Input values(Query.Values values, Scope scope) {
@@ -202,10 +241,10 @@ final class QueryAnalyzer {
         return new Input(plan, Namespace.of("", columns), List.of());
     }
 
-    private void requireOwnKeys(String construct, List<Slot> slots) {
+    private void requireOwnKeys(List<Slot> slots) {
         for (Slot slot : slots) {
-            if (!Comparisons.equalityKey(analysis.functions, slot).equals(slot)) {
-                throw PgException.unsupported(construct + " on a column of type " + slot.type()
+            if (!isOwnKey(slot)) {
+                throw PgException.unsupported("a recursive UNION on a column of type " + slot.type()
                         + (slot.type().isFree() ? " with several scales" : ""));
             }
         }

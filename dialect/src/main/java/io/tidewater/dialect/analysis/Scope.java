@@ -5,6 +5,7 @@ import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Quoting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ record Scope(
                             .or(() ->
                                     nearest(level -> level.table(last)).map(table -> new NamedValue(last, table.row())))
                     : Namespace.find(table(qualifier).columns(), last);
+            if (found.isEmpty() && Quoting.isSystemColumn(last)) {
+                throw PgException.unsupported("the system column " + last);
+            }
             return found.orElseThrow(() -> new PgException(
                     SqlState.UNDEFINED_COLUMN,
                     "column " + (qualifier.isEmpty() ? '"' + last + '"' : String.join(".", name.parts()))
@@ -67,7 +71,9 @@ record Scope(
 
     /** The table with a name, which a schema may precede. */
     Namespace.Table table(List<String> qualifier) {
-        return nearest(level -> level.table(qualifier.getLast()))
+        return nearest(level -> level.table(qualifier.getLast())
+                        .filter(table ->
+                                qualifier.size() == 1 || table.schema().equals(qualifier.get(qualifier.size() - 2))))
                 .orElseThrow(() -> new PgException(
                         SqlState.UNDEFINED_TABLE,
                         "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));

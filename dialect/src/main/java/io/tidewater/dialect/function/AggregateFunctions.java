@@ -7,12 +7,16 @@ import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.NumericSums;
+import io.tidewater.dialect.value.Numerics;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The general aggregates. */
 final class AggregateFunctions {
@@ -30,13 +34,11 @@ final class AggregateFunctions {
         table.aggregate("count(any)").by(AggregateFunctions::count);
         table.aggregate("sum(T)").over("int2 int4").by(site -> total(site, site.at(0), SqlType.INT8));
         table.aggregate("sum(int8)").by(site -> total(site, site.at(0), SqlType.numeric(19 + SUM_DIGITS, 0)));
-        table.aggregate("sum(T)").over("float4 float8").by(AggregateFunctions::sumOfFloats);
+
         table.aggregate("sum(numeric)").by(site -> sumOfNumerics(unordered(site)));
         table.aggregate("sum(interval)").by(AggregateFunctions::sumOfIntervals);
         table.aggregate("avg(T)").over("int2 int4 int8 numeric").by(site -> mean(site, site.at(0), "$1::numeric / $2"));
-        table.aggregate("avg(T)")
-                .over("float4 float8")
-                .by(site -> mean(site, site.cast(site.at(0), SqlType.FLOAT8), "$1 / $2"));
+
         table.aggregate("avg(interval)").by(site -> mean(site, site.at(0), "$1 / $2"));
         for (String name : List.of("min", "max")) {
             table.aggregate(name + "(any)").by(site -> extreme(unordered(site), name));
@@ -54,14 +56,22 @@ final class AggregateFunctions {
             if (element.type().is(Kind.ARRAY)) {
                 throw PgException.unsupported("an array of several dimensions");
             }
-            Expr list = collecting(site).aggregate("list", element.type().list(), element);
+            Expr list = listed(site, element);
             return Expr.Each.of(
                     list,
                     each -> Casts.toExactly(site.functions(), each, each.type().plain()));
         });
         table.aggregate("string_agg(text, text)").by(AggregateFunctions::joined);
 
-        table.scalar("#finite(T) bool").over("float4 float8").sql("isfinite($0)");
+        table.scalar("#firsts(any) bool[]")
+                .sql(
+                        "list_transform(list_zip($0, list_prepend(NULL, $0), true), lambda p, i: i = 1 OR p[1] IS DISTINCT FROM p[2])");
+        table.scalar("#sum_of_texts(text[]) numeric")
+                .java((List<@Nullable String> texts) -> texts.stream()
+                        .filter(Objects::nonNull)
+                        .map(Numerics::parse)
+                        .reduce(Numerics::add)
+                        .orElse(null));
         table.scalar("#limbs(numeric) text").java((Number value) -> NumericSums.split(value));
         table.scalar("#integers_of(text) int8[]").sql("CAST(string_split($0, ' ') AS BIGINT[])");
         table.scalar("#limb(int8[], int4) int8").sql("list_extract($0, $1)");
@@ -85,21 +95,12 @@ final class AggregateFunctions {
     }
 
     /** The engine's sum, which is of a wider type than the one given. */
-    private static Expr total(Site site, Expr value, SqlType type) {
+    static Expr total(Site site, Expr value, SqlType type) {
         return Call.of(Core.CONVERT, type, unordered(site).aggregate("sum", type, value));
     }
 
     private static Expr mean(Site site, Expr value, String quotient) {
         return site.inline(quotient, site.gather("sum", value), site.gather("count", value));
-    }
-
-    private static Expr sumOfFloats(Site site) {
-        Expr value = site.at(0);
-        Expr sum = total(site, value, value.type());
-        Expr finite = site.under(site.clauses().plain()).gather("bool_and", site.call("#finite", value));
-        Expr overflow = site.cast(
-                site.call("#fail", Expr.text("22003"), Expr.text("value out of range: overflow")), value.type());
-        return Core.when(Core.and(List.of(finite, Core.not(site.call("#finite", sum)))), overflow, sum);
     }
 
     private static Expr sumOfNumerics(Site site) {
@@ -114,7 +115,9 @@ final class AggregateFunctions {
                             sum, all.aggregate("max", SqlType.INT4, Core.ifPresent(value, Decimals.scale(site.at(0)))))
                     : sum;
         }
-        refuseDistinct(site, "numeric without a scale");
+        if (site.clauses().distinct()) {
+            return site.call("#sum_of_texts", Core.relabel(site.gather("array_agg", site.at(0)), SqlType.TEXT.array()));
+        }
         Expr parts = site.call("#integers_of", site.call("#limbs", site.at(0)));
         SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
         IntFunction<Expr> part = index -> site.call("#limb", parts, Expr.integer(index + 1));
@@ -144,8 +147,10 @@ final class AggregateFunctions {
         Expr value = Set.of(Kind.VARCHAR, Kind.NAME).contains(site.at(0).type().kind())
                 ? site.cast(site.at(0), SqlType.TEXT)
                 : site.at(0);
-        if (Set.of(Kind.BOOL, Kind.UUID, Kind.JSON, Kind.JSONB)
-                .contains(value.type().kind())) {
+        if (value.type().is(Kind.RECORD)
+                || (value.type().is(Kind.OPAQUE) && value.type().identity() != PrintedType.INET)
+                || Set.of(Kind.BOOL, Kind.BYTEA, Kind.UUID, Kind.JSON, Kind.JSONB)
+                        .contains(value.type().kind())) {
             throw Resolution.missing(name, false, List.of(value.type()));
         }
         Site all = site.under(site.clauses().plain());
@@ -163,14 +168,23 @@ final class AggregateFunctions {
                 : all.aggregate("arg_" + name, value.type(), value, key);
     }
 
+    /** A list of the values, which keeps their modifiers. */
+    static Expr listed(Site site, Expr value) {
+        Expr key = site.clauses().distinct() ? Comparisons.orderKey(site.functions(), value) : value;
+        if (key.equals(value)) {
+            return collecting(site, value).aggregate("list", value.type().list(), value);
+        }
+        Site all = site.under(
+                site.clauses().plain().ordered(collecting(site, key).clauses().order()));
+        Expr keys = all.aggregate("list", key.type().list(), key);
+        Expr values = all.aggregate("list", value.type().list(), value);
+        return Call.of(FunctionTable.operation("#where"), values.type(), values, site.call("#firsts", keys));
+    }
+
     /** PostgreSQL finds distinct values by sorting, and so collects them in order. */
-    private static Site collecting(Site site) {
+    private static Site collecting(Site site, Expr value) {
         if (!site.clauses().distinct()) {
             return site;
-        }
-        Expr value = site.at(0);
-        if (!Comparisons.orderKey(site.functions(), value).equals(value)) {
-            refuseDistinct(site, value.type().plain().toString());
         }
         List<SortKey> order = site.clauses().order();
         return site.under(site.clauses()
@@ -183,9 +197,14 @@ final class AggregateFunctions {
     private static Expr joined(Site site) {
         Expr separator = site.at(1);
         if (separator.constant() != null) {
-            return collecting(site).aggregate("string_agg", SqlType.TEXT, site.at(0), separator);
+            return collecting(site, site.at(0)).aggregate("string_agg", SqlType.TEXT, site.at(0), separator);
         } else if (!separator.isKnownEarly()) {
-            throw PgException.unsupported("string_agg with a separator that differs by row");
+            refuseDistinct(site, "text with separators that differ by row");
+            Site present = site.where(site.inline("$1 IS NOT NULL"));
+            return site.inline(
+                    "substr($1, length(coalesce($2[1], '')) + 1)",
+                    present.gather("string_agg", site.inline("coalesce($2, '') || $1"), Expr.text("")),
+                    present.gather("array_agg", separator));
         }
         return site.inline(
                 "\"#join\"($1, coalesce($2, ''))",

@@ -57,6 +57,7 @@ final class ArithmeticFunctions {
         table.scalar(">>(int4, int4) int4").java((Long a, Long bits) -> a.intValue() >> bits.intValue());
         table.scalar("<<(int8, int4) int8").java((Long a, Long bits) -> a << bits.intValue());
         table.scalar(">>(int8, int4) int8").java((Long a, Long bits) -> a >> bits.intValue());
+        table.scalar("lcm(T, T)").over("int4 int8").as("abs($1 / greatest(gcd($1, $2), 1) * $2)");
         table.scalar("gcd(T, T) T")
                 .over("int4 int8")
                 .java((Long a, Long b) ->
@@ -106,15 +107,31 @@ final class ArithmeticFunctions {
         table.scalar("sqrt |/(float8) float8")
                 .sql("sqrt(CASE WHEN $0 < 0 THEN " + EngineErrors.raise(Transcendentals.negativeRoot())
                         + " ELSE $0 END)");
-        table.scalar("exp(float8) float8").java((Double a) -> checked(Math.exp(a), a.isInfinite(), a));
-        table.scalar("ln(float8) float8").java((Double a) -> Math.log(positive(a)));
-        table.scalar("log log10(float8) float8").java((Double a) -> Math.log10(positive(a)));
-        table.scalar("power pow ^(float8, float8) float8").java((Double a, Double b) -> {
-            Transcendentals.checkPower(a, b, b.isNaN() || Math.floor(b) == b);
-            boolean one = a == 1 || (a == -1 && b.isInfinite());
-            return one ? 1.0 : checked(Math.pow(a, b), a == 0 || a.isInfinite() || b.isInfinite(), a, b);
+        // Java checks the arguments. The engine calls the machine's C library, as PostgreSQL does, for the same last
+        // digit.
+        table.scalar("exp(float8)").as("\"#exp\"(\"#exponent\"($1))");
+        table.scalar("#exponent(float8) float8").java((Double a) -> {
+            var _ = checked(Math.exp(a), a.isInfinite(), a);
+            return a;
         });
-        for (String name : List.of("cbrt", "sin", "cos", "tan", "atan", "degrees", "radians")) {
+        table.scalar("ln(float8)").as("\"#ln\"(\"#positive\"($1))");
+        table.scalar("log log10(float8)").as("\"#log10\"(\"#positive\"($1))");
+        table.scalar("#positive(float8) float8").java((Double a) -> positive(a));
+        table.scalar("power pow ^(float8, float8)")
+                .by(site -> site.call("#pow", site.call("#base", site.at(0), Choices.once(site.at(1))), site.at(1)));
+        table.scalar("#base(float8, float8) float8").java((Double a, Double b) -> {
+            Transcendentals.checkPower(a, b, b.isNaN() || Math.floor(b) == b);
+            var _ = checked(Math.pow(a, b), a == 0 || a.isInfinite() || b.isInfinite(), a, b);
+            return a;
+        });
+        table.scalar("#pow(float8, float8) float8").sql("pow($0, $1)");
+        for (String name : List.of("exp", "ln", "log10")) {
+            table.scalar("#" + name + "(float8) float8").sql(name + "($0)");
+        }
+        table.scalar("degrees(float8)").as("$1 / (pi() / 180)");
+        table.scalar("radians(float8)").as("$1 * (pi() / 180)");
+        table.scalar("cot(float8) float8").sql("(1 / tan($0))");
+        for (String name : List.of("cbrt", "sin", "cos", "tan", "atan", "sinh", "cosh", "tanh")) {
             table.scalar(name + "(float8) float8").sql(name + "($0)");
         }
         for (String name : List.of("asin", "acos")) {

@@ -56,6 +56,20 @@ public final class ArrayFunctions {
                         "#where",
                         site.at(0),
                         Expr.Each.of(site.at(0), each -> Comparisons.isDistinct(site.functions(), each, site.at(1)))));
+        table.scalar("array_replace(E[], E, E)")
+                .by(site -> Expr.Each.of(
+                        site.at(0),
+                        each -> Core.when(
+                                Comparisons.isDistinct(site.functions(), each, site.at(1)), each, site.at(2))));
+        table.scalar("array_positions(E[], E)")
+                .by(site -> site.call(
+                        "#places",
+                        Expr.Each.of(
+                                site.at(0),
+                                each -> Core.not(Comparisons.isDistinct(site.functions(), each, site.at(1)))),
+                        site.call("#first", site.at(0))));
+        table.scalar("#places(bool[], int4) int4[]").sql("CAST(list_where(range($1, $1 + len($0)), $0) AS INTEGER[])");
+        table.scalar("array_dims(E[])").as("'[' || array_lower($1, 1) || ':' || array_upper($1, 1) || ']'");
         table.scalar("#where(E[], bool[]) E[]").sql("list_where($0, $1)");
         table.scalar("@>(E[], E[])").by(site -> site.call("#has_all", key(site, 0), key(site, 1)));
         table.scalar("<@(E[], E[])").as("$2 @> $1");
@@ -70,6 +84,10 @@ public final class ArrayFunctions {
                         "#join", printed(site, text -> site.inline("coalesce($1, $2)", text, site.at(2))), site.at(1)));
         table.scalar("string_to_array(text, text)")
                 .as("CASE WHEN $2 IS NULL THEN \"#characters\"($1) ELSE \"#split\"($1, $2) END");
+        table.scalar("string_to_array(text, text, text)")
+                .by(site -> Expr.Each.of(
+                        site.inline("string_to_array($1, $2)"),
+                        each -> Choices.nullIf(site.functions(), each, site.at(2))));
         table.scalar("#split(text, text) text[]").java((String text, String separator) -> Texts.split(text, separator));
         table.scalar("#characters(text) text[]")
                 .java((String text) ->

@@ -26,8 +26,7 @@ final class CastFunctions {
         table.scalar("#int4_to_bool(int4) bool").fast("($0 <> 0)").java((Long number) -> number != 0);
         table.scalar("#bool_to_int4(bool) int4").fast("CAST($0 AS INTEGER)").java((Boolean truth) -> truth);
         table.scalar("#bool_to_text(bool) text").fast("CAST($0 AS VARCHAR)").java((Boolean truth) -> truth.toString());
-        table.scalar("#inet_to_text(text)")
-                .as("CASE WHEN $1 LIKE '%/%' THEN $1 WHEN $1 LIKE '%:%' THEN $1 || '/128' ELSE $1 || '/32' END");
+
         table.scalar("#float4(float8) float4")
                 .java((Double number) -> ArithmeticFunctions.checked(number.floatValue(), number == 0, number));
         table.scalar("#float_to_numeric(float4) numeric")

@@ -6,7 +6,9 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.UserType;
 
 /** PostgreSQL's casts. */
 public final class Casts {
@@ -61,7 +63,7 @@ public final class Casts {
         } else if (source == Kind.ARRAY && target == Kind.ARRAY) {
             Expr elements = Expr.Each.of(value, element -> toExactly(functions, element, to.element()));
             // A vector still counts from 0 afterward.
-            return from.isVector() ? Core.relabel(elements, to.element().vector(from.name())) : elements;
+            return from.isVector() ? Core.relabel(elements, to.element().vector(from.identity())) : elements;
         } else if (target.isString() || target == Kind.CHAR) {
             return toText(functions, value, to);
         } else if (source.isString()) {
@@ -81,11 +83,12 @@ public final class Casts {
             return explicit(
                     functions, TextForms.read(functions, scalar, target == Kind.BOOL ? to : SqlType.NUMERIC), to);
         }
-        String name = "#" + source.catalogName() + "_to_" + target.catalogName();
-        if (!FunctionTable.overloads(name).isEmpty()) {
+        String name = "#" + from.identity().typeName() + "_to_" + to.identity().typeName();
+        if (!(from.identity() instanceof UserType || to.identity() instanceof UserType)
+                && !FunctionTable.overloads(name).isEmpty()) {
             return functions.call(name, value);
         }
-        throw source == Kind.OPAQUE || source == Kind.RECORD
+        throw source == Kind.OPAQUE || target == Kind.OPAQUE || source == Kind.RECORD
                 ? PgException.unsupported("a cast from " + from + " to " + to)
                 : new PgException(SqlState.CANNOT_COERCE, "cannot cast type " + from.plain() + " to " + to);
     }
@@ -95,10 +98,7 @@ public final class Casts {
             case BOOL -> Call.of(FunctionTable.operation("#bool_to_text"), SqlType.TEXT, value);
             case BPCHAR -> functions.call("rtrim", Core.relabel(value, SqlType.TEXT));
             // Unlike its text, the cast of an inet always shows the mask.
-            case OPAQUE ->
-                value.type().name().equals("inet")
-                        ? functions.call("#inet_to_text", Core.relabel(value, SqlType.TEXT))
-                        : value;
+            case OPAQUE -> value.type().identity() == PrintedType.INET ? functions.call("#inet_to_text", value) : value;
             default -> TextForms.print(functions, value);
         };
         if (to.is(Kind.CHAR) && value.type().kind().isNumber()) {

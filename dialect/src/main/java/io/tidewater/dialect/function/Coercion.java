@@ -4,6 +4,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.SqlState;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class Coercion {
                 || rises(MOMENTS, source, target)
                 || (source.isString() && target.isString() && (source != Kind.NAME || target == Kind.TEXT))
                 || (source == Kind.CHAR && target == Kind.TEXT)
+                || (from.identity() == PrintedType.CIDR && to.identity() == PrintedType.INET)
                 || (source == Kind.TIME && target == Kind.INTERVAL)
                 || (target.isObjectId() && (source.isInteger() || source.isObjectId()));
     }

@@ -42,16 +42,16 @@ public final class Comparisons {
 
     private static Expr key(Functions functions, Expr value, boolean ordered) {
         SqlType type = value.type();
-        if (type.is(Kind.OPAQUE) || (ordered && (type.is(Kind.ENUM) || type.is(Kind.JSONB)))) {
-            throw PgException.unsupported((ordered ? "ordering" : "comparing") + " values of type " + type);
-        }
+
         return switch (type.kind()) {
             case UNKNOWN -> Casts.known(functions, value);
             case NUMERIC ->
                 Decimals.value(value).type().isFixed() ? Decimals.value(value) : functions.call("#numeric_key", value);
             case BPCHAR -> Casts.explicit(functions, value, SqlType.TEXT);
             case INTERVAL -> functions.call("#span", value);
-            case JSONB -> functions.call("#jsonb_key", value);
+            case JSONB -> functions.call(ordered ? "#jsonb_order" : "#jsonb_key", value);
+            case ENUM -> ordered ? EnumFunctions.rank(functions, value) : value;
+            case OPAQUE -> OpaqueFunctions.key(functions, value, ordered);
             case JSON ->
                 throw new PgException(
                         SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");

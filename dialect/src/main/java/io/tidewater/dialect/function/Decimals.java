@@ -81,7 +81,7 @@ public final class Decimals {
         Expr value = value(numeric);
         if (value.type().isFree()) {
             Expr rounded = Call.of(
-                    FunctionTable.operation("#fit"),
+                    FunctionTable.operation("#fit_decimal"),
                     SqlType.NUMERIC,
                     value,
                     Expr.integer(type.precision()),

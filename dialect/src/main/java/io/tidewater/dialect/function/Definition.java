@@ -118,7 +118,7 @@ final class Definition {
                         SqlType.parse(result));
             }
             table.remember(names(parts).getFirst(), operation);
-            SqlType declared = SqlType.parse(result);
+            SqlType declared = result.startsWith("E") ? SqlType.UNKNOWN : SqlType.parse(result);
             add(parts, site -> Call.of(operation, resultType(result, declared, site), site.arguments()));
         }
     }

@@ -28,7 +28,12 @@ public final class FunctionTable {
         ArrayFunctions.define(ALL);
         JsonFunctions.define(ALL);
         JsonBuilders.define(ALL);
+        JsonEditors.define(ALL);
+        EnumFunctions.define(ALL);
+        OpaqueFunctions.define(ALL);
+        RangeFunctions.define(ALL);
         AggregateFunctions.define(ALL);
+        FloatAggregates.define(ALL);
         StatisticalFunctions.define(ALL);
         WindowFunctions.define(ALL);
         SystemFunctions.define(ALL);

@@ -8,6 +8,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.UserType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -88,7 +89,13 @@ final class JsonBuilders {
                         .toList();
                 yield Core.ifPresent(value, enclosed(site, "{", ",", "}", members));
             }
-            case OPAQUE -> throw PgException.unsupported("JSON for a value of type " + type);
+            case OPAQUE -> {
+                // A composite becomes an object, and an extension may have a cast of its own.
+                if (type.identity() instanceof UserType) {
+                    throw PgException.unsupported("JSON for a value of type " + type);
+                }
+                yield site.call("#quote", TextForms.print(site.functions(), value));
+            }
             default -> site.call("#quote", TextForms.print(site.functions(), value));
         };
     }

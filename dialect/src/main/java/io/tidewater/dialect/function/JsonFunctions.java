@@ -5,6 +5,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,11 +64,8 @@ final class JsonFunctions {
         table.scalar("?& jsonb_exists_all(jsonb, text[]) bool")
                 .java((String json, List<@Nullable String> keys) ->
                         keys.stream().filter(Objects::nonNull).allMatch(JsonValue.parse(json)::hasKey));
-        table.scalar("||(jsonb, jsonb)").as("\"#json_concat\"($1, $2)::jsonb");
-        table.scalar("#json_concat(jsonb, jsonb) text")
-                .java((String first, String second) -> JsonValue.parse(first).concat(JsonValue.parse(second)));
-        table.scalar("-(jsonb, text) jsonb")
-                .java((String json, String key) -> JsonValue.parse(json).without(key));
+        table.scalar("#jsonb_order(jsonb) text")
+                .java((String json) -> JsonValue.parse(json).orderKey());
     }
 
     private static void sets(FunctionTable table, String type) {
@@ -87,6 +85,12 @@ final class JsonFunctions {
         table.scalar("T_array_elements(T)").over(type).as("unnest(\"#elements\"($1))");
         table.scalar("T_array_elements_text(T)").over(type).as("unnest(\"#elements\"($1)) #>> '{}'");
         table.scalar("T_object_keys(T)").over(type).as("unnest(\"#keys\"($1))");
+        table.scalar("T_to_record(T)").over(type).by(JsonFunctions::needsColumns);
+        table.scalar("T_to_recordset(T)").over(type).by(JsonFunctions::needsColumns);
+        table.scalar("#member(T, text) T")
+                .over(type)
+                .java((String json, String key) ->
+                        json(JsonValue.parse(json).require("object").member(key)));
         table.scalar("T_each(T)").over(type).by(site -> pairs(site, ""));
         table.scalar("T_each_text(T)").over(type).by(site -> pairs(site, " #>> '{}'"));
     }
@@ -110,6 +114,11 @@ final class JsonFunctions {
         return Core.row(
                 List.of("key", "value"),
                 List.of(site.inline("unnest(\"#keys\"($1))"), site.inline("unnest(\"#values\"($1))" + then)));
+    }
+
+    private static Expr needsColumns(Site site) {
+        throw new PgException(
+                SqlState.SYNTAX_ERROR, "a column definition list is required for functions returning \"record\"");
     }
 
     private static Expr path(Site site) {

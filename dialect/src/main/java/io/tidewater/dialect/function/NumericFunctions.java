@@ -1,6 +1,7 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -12,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Operators and functions on numerics. None passes through a double. */
@@ -48,9 +50,10 @@ final class NumericFunctions {
         table.scalar("scale(numeric) int4").java((Number a) -> a instanceof BigDecimal exact ? exact.scale() : null);
         table.scalar("trim_scale(numeric) numeric")
                 .java((Number a) -> a instanceof BigDecimal exact ? exact.stripTrailingZeros() : a);
-        table.scalar("sqrt(numeric) numeric").java((Number a) -> Transcendentals.sqrt(Numerics.finite(a)));
-        table.scalar("exp(numeric) numeric").java((Number a) -> Transcendentals.exp(Numerics.finite(a)));
-        table.scalar("ln(numeric) numeric").java((Number a) -> Transcendentals.ln(Numerics.finite(a)));
+        table.scalar("min_scale(numeric)").as("scale(trim_scale($1))");
+        table.scalar("sqrt(numeric) numeric").java((Number a) -> unlessNaN(a, Transcendentals::sqrt));
+        table.scalar("exp(numeric) numeric").java((Number a) -> unlessNaN(a, Transcendentals::exp));
+        table.scalar("ln(numeric) numeric").java((Number a) -> unlessNaN(a, Transcendentals::ln));
         table.scalar("log log10(numeric)").as("log(10, $1)");
         table.scalar("log(numeric, numeric) numeric")
                 .java((Number a, Number b) -> Transcendentals.log(Numerics.finite(a), Numerics.finite(b)));
@@ -62,6 +65,18 @@ final class NumericFunctions {
                   WHEN $1 IS NULL OR $2 + $3 + $4 IS NULL THEN NULL
                   WHEN sign($1 - $2) = sign($2 - $3) THEN 0 WHEN sign($3 - $1) <> sign($3 - $2) THEN $4 + 1
                   ELSE "#whole_part"($4 * ($1 - $2), $3 - $2)::int4 + 1 END""");
+        table.scalar("width_bucket(E, E[])")
+                .by(site -> Core.ifPresent(
+                        site.at(0),
+                        site.inline(
+                                "cardinality(array_remove($1, false))",
+                                Expr.Each.of(
+                                        site.at(1),
+                                        bound -> Comparisons.compare(
+                                                site.functions(),
+                                                Comparison.AT_MOST,
+                                                bound,
+                                                Choices.once(site.at(0)))))));
         table.scalar("#whole_part(numeric, numeric)").as("div($1, $2)");
         table.scalar("#whole_part(float8, float8)").as("trunc($1 / $2)");
         table.scalar("to_char(numeric, text) text")
@@ -82,6 +97,10 @@ final class NumericFunctions {
         table.scalar("#rescale(numeric, int4) numeric")
                 .java((Number a, Long scale) -> Numerics.round(a, scale, RoundingMode.UNNECESSARY));
         table.scalar("#fit(numeric, int4, int4) numeric")
+                .java((Number a, Long precision, Long scale) -> Double.isNaN(a.doubleValue())
+                        ? a
+                        : Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
+        table.scalar("#fit_decimal(numeric, int4, int4) numeric")
                 .java((Number a, Long precision, Long scale) ->
                         Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
         table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
@@ -91,6 +110,11 @@ final class NumericFunctions {
                         ((Long) a.value(1)).intValue(),
                         ((Long) a.value(2)).intValue(),
                         RoundingMode.valueOf((String) a.value(3))));
+    }
+
+    /** For functions that keep NaN and positive infinity as they are. */
+    private static Number unlessNaN(Number value, Function<BigDecimal, Number> function) {
+        return value instanceof Double special && !(special < 0) ? value : function.apply(Numerics.finite(value));
     }
 
     private static Expr sum(Site site, Operation decimal, String free) {

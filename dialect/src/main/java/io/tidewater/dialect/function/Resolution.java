@@ -25,7 +25,10 @@ final class Resolution {
         }
         List<Overload> candidates =
                 overloads.stream().filter(each -> fits(each, types)).toList();
-        if (candidates.isEmpty()) {
+        if (!operator && overloads.stream().noneMatch(each -> each.takes(types.size()))) {
+            // PostgreSQL may well have this form.
+            throw PgException.unsupported(describe(name, false, types));
+        } else if (candidates.isEmpty()) {
             throw missing(name, operator, types);
         }
         List<SqlType> assumed = assumeAlike(types);

@@ -5,15 +5,12 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Numerics;
-import io.tidewater.pgwire.PgException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** Aggregates of spread, correlation and rank. */
+/** The spread of exact numbers, and aggregates of rank. */
 final class StatisticalFunctions {
     private static final Operation MODE = Operation.sql("mode", "list_aggregate($0, 'mode')");
 
@@ -28,14 +25,6 @@ final class StatisticalFunctions {
                 .javaOfAll(a -> Numerics.spread(
                         (Long) a.value(0), (Number) a.value(1), (Number) a.value(2), (Boolean) a.value(3), (Boolean)
                                 a.value(4)));
-        for (String name : List.of("covar_pop", "covar_samp", "regr_avgx", "regr_avgy")) {
-            table.aggregate(name + "(float8, float8)").by(site -> ofPairs(site, name));
-        }
-        table.aggregate("corr(float8, float8)").by(site -> unlessConstant(site, "corr", 0, 1));
-        table.aggregate("regr_slope(float8, float8)").by(site -> unlessConstant(site, "regr_slope", 1));
-        table.aggregate("regr_intercept(float8, float8)").by(site -> unlessConstant(site, "regr_intercept", 1));
-        table.aggregate("regr_r2(float8, float8)").by(site -> unlessConstant(site, "regr_r2", 1));
-        table.aggregate("regr_count(float8, float8)").by(site -> complete(site).gather("count"));
 
         table.scalar("#fraction(float8)")
                 .as(
@@ -49,20 +38,17 @@ final class StatisticalFunctions {
                 .by(site -> forEach(site, fraction -> discrete(site, fraction)));
         table.orderedSet("mode(any)").by(site -> {
             Expr value = site.at(0);
-            if (!value.type().is(Kind.BPCHAR)
-                    && !Comparisons.orderKey(site.functions(), value).equals(value)) {
-                throw PgException.unsupported("mode of type " + value.type().plain());
+            Expr key = Comparisons.equalityKey(site.functions(), value);
+            if (key.equals(value)) {
+                return Call.of(MODE, value.type(), sorted(site));
             }
-            return Call.of(MODE, value.type(), sorted(site));
+            Expr keys = sorted(site, key);
+            return ArrayFunctions.element(sorted(site), site.call("#position", keys, Call.of(MODE, key.type(), keys)));
         });
     }
 
     private static void spread(FunctionTable table, String names, boolean sample, boolean root) {
-        String name = names.substring(0, (names + " ").indexOf(' '));
-        table.aggregate(names + "(T)")
-                .over("float4 float8")
-                .by(site -> AggregateFunctions.unordered(site)
-                        .aggregate(name, SqlType.FLOAT8, site.cast(site.at(0), SqlType.FLOAT8)));
+
         table.aggregate(names + "(T)").over("int2 int4 int8 numeric").by(site -> {
             AggregateFunctions.refuseDistinct(site, "numeric");
             Expr value = site.cast(Choices.once(site.at(0)), SqlType.NUMERIC);
@@ -76,32 +62,17 @@ final class StatisticalFunctions {
         });
     }
 
-    private static Expr ofPairs(Site site, String name) {
-        return AggregateFunctions.unordered(site).aggregate(name, SqlType.FLOAT8, site.at(0), site.at(1));
-    }
-
-    private static Site complete(Site site) {
-        AggregateFunctions.refuseDistinct(site, "double precision");
-        return site.where(site.inline("$1 IS NOT NULL AND $2 IS NOT NULL"));
-    }
-
-    /** PostgreSQL gives null, and the engine NaN, if one of the arguments at the indexes never varies. */
-    private static Expr unlessConstant(Site site, String name, int... indexes) {
-        Site complete = complete(site);
-        List<Expr> varies = Arrays.stream(indexes)
-                .mapToObj(i ->
-                        site.inline("$1 <> $2", complete.gather("min", site.at(i)), complete.gather("max", site.at(i))))
-                .toList();
-        return Core.when(Core.and(varies), ofPairs(site, name), Expr.nothing(SqlType.FLOAT8));
-    }
-
     /** The values of WITHIN GROUP that are not null, in its order; null if there are none. */
     private static Expr sorted(Site site) {
+        return sorted(site, site.arguments().getLast());
+    }
+
+    private static Expr sorted(Site site, Expr listed) {
         Expr value = Choices.once(site.arguments().getLast());
         SortKey key = site.clauses().order().getFirst().with(Comparisons.orderKey(site.functions(), value));
         return site.under(site.clauses().ordered(List.of(key)))
                 .where(Core.not(Core.isNull(Decimals.value(value))))
-                .aggregate("list", value.type().list(), value);
+                .aggregate("list", listed.type().list(), listed);
     }
 
     private static Expr size(Site site) {

@@ -3,17 +3,21 @@ package io.tidewater.dialect.function;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.EngineErrors;
-import io.tidewater.dialect.syntax.Node;
-import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Texts;
+import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.UserType;
 import io.tidewater.pgwire.sql.Lexer;
 import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** What tools use to read the catalog, and the functions that belong to no family. */
 final class SystemFunctions {
@@ -57,11 +61,22 @@ final class SystemFunctions {
         table.scalar("gen_random_uuid() uuid").sql("gen_random_uuid()", Operation.Trait.VOLATILE);
         table.scalar("pg_typeof(any)")
                 .by(site -> new Expr.Constant((long) site.at(0).type().oid(), SqlType.of(Kind.REGTYPE)));
-        table.scalar("format_type(oid, int4)").as("\"#type_name\"($1, coalesce($2, -1))");
+        table.scalar("format_type(oid, int4)").as("""
+        CASE WHEN $1 IS NOT NULL THEN coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text, '???') END""");
         table.scalar("#type_name(oid, int4) text")
-                .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue())
-                        .map(type -> type.withModifier(modifier.intValue()).toString())
-                        .orElse("???"));
+                .java((Long oid, Long modifier) -> PgType.byOid(oid.intValue())
+                        .map(type -> new DataType(type, modifier.intValue()).toString())
+                        .or(() -> SqlTypes.find(oid.intValue()).map(SqlType::toString))
+                        .orElse(null));
+        // The server defines this again, as an object that maps ids to names and names to ids.
+        table.scalar("#user_types()").as("'{}'::json");
+        table.scalar("pg_size_pretty(numeric)").as("pg_size_pretty(\"#whole_size\"($1))");
+        table.scalar("#whole_size(numeric) int8").java((Number bytes) -> {
+            if (Numerics.finite(bytes).scale() > 0) {
+                throw PgException.unsupported("pg_size_pretty of a fraction");
+            }
+            return bytes;
+        });
         table.scalar("pg_size_pretty(int8) text").java((Long bytes) -> Texts.prettySize(bytes));
         objectIds(table);
     }
@@ -101,15 +116,21 @@ final class SystemFunctions {
                   "#fail"('3F000', 'schema "' || $1 || '" does not exist')::oid)""");
         table.scalar("#print_regnamespace(regnamespace)")
                 .as("(SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1::oid)");
-        table.scalar("to_regtype(text)").as("\"#type_id\"($1)::regtype");
+        table.scalar("to_regtype(text)").as("""
+        coalesce("#type_id"($1), ("#user_types"() ->> "#user_type_name"($1))::oid)::regtype""");
         table.scalar("#type_id(text) oid").java((String name) -> {
-            Node.TypeName parsed = Parser.typeName(name);
-            return SqlTypes.find(parsed.name())
+            TypeName parsed = TypeName.parse(name);
+            return SqlTypes.find(parsed)
                     .map(type -> (parsed.array() ? type.array() : type).oid())
                     .orElse(null);
         });
+        table.scalar("#user_type_name(text) text").java((String name) -> {
+            TypeName parsed = TypeName.parse(name);
+            return new UserType(Objects.requireNonNullElse(parsed.schema(), "public"), parsed.name(), false).sqlName()
+                    + (parsed.array() ? "[]" : "");
+        });
         table.scalar("#read_regtype(text)")
-                .as("coalesce(\"#type_id\"($1), \"#fail\"('42704', 'type \"' || $1 || '\" does not exist')::oid)");
+                .as("coalesce(to_regtype($1)::oid, \"#fail\"('42704', 'type \"' || $1 || '\" does not exist')::oid)");
         table.scalar("#print_regtype(regtype)").as("CASE WHEN $1::oid = 0 THEN '-' ELSE format_type($1, NULL) END");
     }
 }

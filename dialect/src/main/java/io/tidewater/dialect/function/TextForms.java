@@ -10,6 +10,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -37,7 +38,12 @@ public final class TextForms {
             // A real PostgreSQL's oid columns are mirrored as text.
             return Call.of(Core.CONVERT, type, slot);
         }
-        if (slot.type().equals(type)) {
+        if (type.scalar().is(Kind.OPAQUE) && OpaqueFunctions.dependsOnZone(functions, type.scalar())) {
+            Expr text = OpaqueFunctions.inSessionZone(functions, slot, type.scalar());
+            return type.is(Kind.OPAQUE)
+                    ? Core.relabel(text, type)
+                    : Call.of(DECODED, type, trusted(functions, text, type), text);
+        } else if (slot.type().equals(type)) {
             return slot;
         }
         Expr value = type.kind().isObjectId() ? read(functions, slot, type) : trusted(functions, slot, type);
@@ -75,11 +81,18 @@ public final class TextForms {
 
     static Expr read(Functions functions, Expr text, SqlType type) {
         return switch (type.kind()) {
-            case TEXT, VARCHAR, BPCHAR, ENUM -> Core.relabel(text, type);
+            case TEXT, VARCHAR, BPCHAR -> Core.relabel(text, type);
+            case ENUM -> EnumFunctions.read(functions, text, type);
             case REGCLASS, REGTYPE, REGNAMESPACE -> Core.relabel(functions.call("#read_" + type, text), type);
             case ARRAY -> elements(functions, text, type, element -> read(functions, element, type.element()));
-            case OPAQUE, RECORD, UNKNOWN ->
-                throw PgException.unsupported("reading a value of type " + type + " from text");
+            case OPAQUE, RECORD, UNKNOWN -> {
+                String name = "#read_" + type.identity().typeName();
+                if (!(type.identity() instanceof PrintedType)
+                        || FunctionTable.overloads(name).isEmpty()) {
+                    throw PgException.unsupported("reading a value of type " + type + " from text");
+                }
+                yield functions.call(name, text, functions.zone());
+            }
             default -> functions.call("#read_" + type.kind().catalogName(), text, functions.zone());
         };
     }

@@ -2,7 +2,9 @@ package io.tidewater.dialect.function;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -12,6 +14,8 @@ import io.tidewater.dialect.value.Texts;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,6 +56,9 @@ final class TextFunctions {
         table.scalar("strpos position(text, text) int4").sql("CAST(strpos($0, $1) AS INTEGER)");
         table.scalar("starts_with ^@(text, text)")
                 .by(site -> Call.of(Core.STARTS_WITH, SqlType.BOOL, site.arguments()));
+        table.scalar("#within_length(text, int4)")
+                .as(
+                        "CASE WHEN length(rtrim($1)) > $2 THEN \"#fail\"('22001', 'value too long for its type') ELSE $1 END");
         table.scalar("ascii(text) int4").java((String s) -> s.isEmpty() ? 0 : s.codePointAt(0));
         table.scalar("chr(int4) text").java((Long code) -> Texts.character(code));
         table.scalar("to_hex(int4) text").java((Long number) -> Integer.toHexString(number.intValue()));
@@ -113,6 +120,16 @@ final class TextFunctions {
     private static void bytes(FunctionTable table) {
         table.scalar("length octet_length(bytea) int4").sql("CAST(octet_length($0) AS INTEGER)");
         table.scalar("||(bytea, bytea) bytea").sql("($0 || $1)");
+        table.scalar("convert_to(text, text) bytea")
+                .java((String text, String encoding) -> ValueText.bytea(text.getBytes(utf8(encoding))));
+        table.scalar("convert_from(bytea, text) text").java((String data, String encoding) -> {
+            byte[] bytes = ValueText.bytes(data);
+            if (!Utf8.isWellFormed(bytes) || Bytes.contains(bytes, (byte) 0)) {
+                throw new PgException(
+                        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+            }
+            return new String(bytes, utf8(encoding));
+        });
         table.scalar("md5(T) text").over("text bytea").sql("md5($0)");
         table.scalar("sha256(bytea) bytea")
                 .java((String data) -> ValueText.bytea(
@@ -142,6 +159,13 @@ final class TextFunctions {
                 throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "invalid " + format + " data", e);
             }
         });
+    }
+
+    private static Charset utf8(String encoding) {
+        if (!encoding.matches("(?i)utf-?8")) {
+            throw PgException.unsupported("the encoding \"" + encoding + "\"");
+        }
+        return StandardCharsets.UTF_8;
     }
 
     private static List<Expr> printed(Site site, int first) {

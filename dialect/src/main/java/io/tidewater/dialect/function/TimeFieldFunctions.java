@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import com.google.common.base.Ascii;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.render.EngineErrors;
@@ -11,6 +12,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.Interval;
 import java.math.BigDecimal;
 import java.util.Map;
+import java.util.Optional;
 
 /** {@code extract}, {@code date_part}, {@code date_trunc} and {@code date_bin}. */
 final class TimeFieldFunctions {
@@ -47,10 +49,10 @@ final class TimeFieldFunctions {
         }
         table.scalar("extract(text, T)")
                 .over("date time timestamp timestamptz interval")
-                .by(TimeFieldFunctions::extract);
+                .by(site -> offset(site, SqlType.NUMERIC).orElseGet(() -> extract(site)));
         table.scalar("date_part(text, T)")
                 .over("date time timestamp timestamptz")
-                .by(TimeFieldFunctions::datePart);
+                .by(site -> offset(site, SqlType.FLOAT8).orElseGet(() -> datePart(site)));
         table.scalar("date_part(text, interval) float8")
                 .java((String unit, Interval span) -> TimeField.of(unit).approximate(span));
         table.scalar("#date_part(text, timestamp) float8").java((String unit, Long at) -> {
@@ -92,6 +94,17 @@ final class TimeFieldFunctions {
             return Timestamps.isFinite(at) ? field.read(at) : null;
         });
         table.scalar("#" + field + "(interval) int8").java((Interval span) -> field.read(span));
+    }
+
+    /** The fields of the session zone's offset at an instant. */
+    private static Optional<Expr> offset(Site site, SqlType type) {
+        String seconds =
+                "extract(epoch FROM CASE WHEN isfinite($2) THEN $2::timestamp - ($2 AT TIME ZONE 'UTC') END)::int4";
+        return Optional.ofNullable(site.at(0).constant())
+                .filter(_ -> site.at(1).type().is(Kind.TIMESTAMPTZ))
+                .map(unit -> Map.of("timezone", "", "timezone_hour", " / 3600", "timezone_minute", " / 60 % 60")
+                        .get(Ascii.toLowerCase((String) unit)))
+                .map(part -> site.cast(site.inline(seconds + part), type));
     }
 
     private static Expr extract(Site site) {

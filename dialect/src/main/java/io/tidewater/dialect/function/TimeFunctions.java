@@ -4,6 +4,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.value.TimeFormat;
 import io.tidewater.dialect.value.TimeReader;
 import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.DateTimes;
 import io.tidewater.pgwire.codec.Interval;
 
@@ -48,6 +49,14 @@ final class TimeFunctions {
         String fields = "(int4, int4, int4, int4, int4, float8";
         table.scalar("make_timestamp" + fields + ")").as("make_date($1, $2, $3) + make_time($4, $5, $6)");
         table.scalar("make_timestamptz" + fields + ")").as("make_timestamp($1, $2, $3, $4, $5, $6)::timestamptz");
+        table.scalar("make_timestamptz" + fields + ", text)")
+                .as("make_timestamp($1, $2, $3, $4, $5, $6) AT TIME ZONE \"#named_zone\"($7)");
+        table.scalar("#named_zone(text) text").java((String zone) -> {
+            if (!zone.matches("[A-Za-z].*")) {
+                throw PgException.unsupported("an offset as the zone of make_timestamptz");
+            }
+            return zone;
+        });
         table.scalar("make_interval(int4, int4, int4, int4, int4, int4, float8)")
                 .as("""
                 interval '1 month' * ($1 * 12 + $2) + interval '1 day' * ($3 * 7 + $4)

@@ -27,16 +27,22 @@ public final class Evaluator {
 
     /** The expression's value, if that is constant. An error is left for the run, which may never come to it. */
     static Expr fold(Expr expression) {
-        if (!expression.isKnownEarly()
+        try {
+            return constant(expression);
+        } catch (PgException _) {
+            return expression;
+        }
+    }
+
+    /** The expression's value or its error, if that is constant. */
+    public static Expr constant(Expr expression) {
+        if (expression instanceof Expr.Constant
+                || !expression.isKnownEarly()
                 || expression.contains(part ->
                         part instanceof Expr.Parameter || part instanceof Expr.Clock || part instanceof Expr.Hosted)) {
             return expression;
         }
-        try {
-            return new Expr.Constant(new Evaluator(null, null).value(expression), expression.type());
-        } catch (PgException _) {
-            return expression;
-        }
+        return new Expr.Constant(new Evaluator(null, null).value(expression), expression.type());
     }
 
     /** Runs a body, and gives its result the range and precision of its type. */

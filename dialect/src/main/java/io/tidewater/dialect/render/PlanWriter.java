@@ -27,7 +27,7 @@ public final class PlanWriter {
     private final Map<Slot, String> used = new HashMap<>();
     private final Map<CommonTable, String> tables = new HashMap<>();
     private final List<Plan.Scan> scans = new ArrayList<>();
-    private final OuterFloats outerFloats = new OuterFloats();
+    private final OuterValues outerValues = new OuterValues();
 
     /** The query with all its outputs, in order. */
     public String whole(Plan.Select query) {
@@ -61,11 +61,11 @@ public final class PlanWriter {
     }
 
     String read(Slot slot) {
-        return outerFloats.read(slot, use(slot));
+        return outerValues.read(slot, use(slot));
     }
 
     String subquery(Plan.Select query) {
-        return outerFloats.within(query, () -> whole(query));
+        return outerValues.within(query, () -> whole(query));
     }
 
     static String clause(String keyword, String content) {
@@ -78,17 +78,17 @@ public final class PlanWriter {
                 if (!scans.contains(scan)) {
                     scans.add(scan);
                 }
-                yield outerFloats.withSigns(
+                yield outerValues.withTexts(
                         scan, "tidewater_scan(" + scans.indexOf(scan) + ") AS s" + scans.indexOf(scan));
             }
             case Plan.Join join -> join(join);
-            default -> outerFloats.withSigns(plan, "(" + query(plan) + ")");
+            default -> outerValues.withTexts(plan, "(" + query(plan) + ")");
         };
     }
 
     private String join(Plan.Join join) {
         String on = expressions.list(join.on(), " AND ");
-        String right = outerFloats.within(
+        String right = outerValues.within(
                 join.right(),
                 () -> join.right() instanceof Plan.Join ? "(" + item(join.right()) + ")" : item(join.right()));
         String left = item(join.left());

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.syntax;
 
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +65,6 @@ public sealed interface Node {
     record When(Node condition, Node result) {}
 
     record Cast(Node value, TypeName type) implements Node {}
-
-    /** The {@code fields} are an interval's, such as day and second in {@code DAY TO SECOND}. */
-    record TypeName(String name, List<Integer> modifiers, List<String> fields, boolean array) {}
 
     record Collate(Node value, String collation) implements Node {}
 

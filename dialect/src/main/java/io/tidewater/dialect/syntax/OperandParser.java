@@ -1,13 +1,19 @@
 package io.tidewater.dialect.syntax;
 
+import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Parses what operators apply to: literals, names, calls and bracketed forms, with their postfixes. */
 final class OperandParser {
+    private static final Set<String> TYPES_OF_SEVERAL_WORDS =
+            Set.of("double", "character", "char", "timestamp", "time");
+
     private final Parser parser;
 
     OperandParser(Parser parser) {
@@ -22,7 +28,7 @@ final class OperandParser {
         Node value = primary();
         while (true) {
             if (in().acceptSymbol("::")) {
-                value = new Node.Cast(value, parser.types.typeName());
+                value = new Node.Cast(value, TypeName.parse(in()));
             } else if (in().acceptSymbol("[")) {
                 value = subscript(value);
                 in().expectSymbol("]");
@@ -93,13 +99,42 @@ final class OperandParser {
             return special;
         }
         in().reset(start);
-        return parser.types.typedLiteral().orElseGet(this::nameOrCall);
+        return typedLiteral().orElseGet(this::nameOrCall);
+    }
+
+    /** Consumes {@code type 'text'}, or nothing. */
+    private Optional<Node> typedLiteral() {
+        Token next = in().peek(1);
+        boolean severalWords = TYPES_OF_SEVERAL_WORDS.contains(in().peek().text());
+        boolean possible = next.kind() == Token.Kind.STRING
+                || (severalWords && next.kind() == Token.Kind.WORD)
+                || (next.isSymbol("(")
+                        && in().peek(3).isSymbol(")")
+                        && (severalWords || in().peek(4).kind() == Token.Kind.STRING));
+        if (!possible || !in().peekName()) {
+            return Optional.empty();
+        }
+        int start = in().mark();
+        TypeName type = TypeName.scalar(in());
+        if (in().peek().kind() != Token.Kind.STRING) {
+            in().reset(start);
+            return Optional.empty();
+        }
+        var text = new Node.Text(in().expectString());
+        // Here a bare char has any length, and not 1.
+        return Optional.of(new Node.Cast(
+                text,
+                next.kind() != Token.Kind.STRING
+                        ? type
+                        : TypeName.of(
+                                type.name(),
+                                type.name().equals("interval") ? TypeName.intervalFields(in()) : List.of())));
     }
 
     private Node cast() {
         Node value = parser.expression();
         in().expectKeyword("as");
-        return new Node.Cast(value, parser.types.typeName());
+        return new Node.Cast(value, TypeName.parse(in()));
     }
 
     private Node array() {

@@ -170,8 +170,12 @@ final class OperatorParser {
             return new Node.IsNull(value, in().next().isKeyword("notnull"));
         }
         boolean negated = in().acceptKeyword("not");
-        if (in().acceptKeyword("null") || in().acceptKeyword("unknown")) {
+        if (in().acceptKeyword("null")) {
             return new Node.IsNull(value, negated);
+        }
+        if (in().acceptKeyword("unknown")) {
+            // The negation insists on a boolean.
+            return new Node.IsNull(new Node.Not(value), negated);
         }
         if (in().acceptKeywords("distinct", "from")) {
             return negate(negated, new Node.IsDistinct(value, atLeast(Level.COMPARISON)));

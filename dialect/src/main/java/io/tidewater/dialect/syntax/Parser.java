@@ -22,7 +22,7 @@ public final class Parser {
     final OperatorParser operators = new OperatorParser(this);
     final OperandParser operands = new OperandParser(this);
     final CallParser calls = new CallParser(this);
-    final TypeParser types = new TypeParser(this);
+
     private int depth;
 
     private Parser(String sql) {
@@ -42,13 +42,6 @@ public final class Parser {
         Node node = parser.expression();
         parser.in.expectEnd();
         return node;
-    }
-
-    public static Node.TypeName typeName(String sql) {
-        var parser = new Parser(sql);
-        Node.TypeName name = parser.types.typeName();
-        parser.in.expectEnd();
-        return name;
     }
 
     Node expression() {

@@ -1,14 +1,17 @@
 package io.tidewater.dialect.syntax;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.syntax.Query.SetOperator;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TokenCursor;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +19,12 @@ import java.util.stream.Stream;
 /** Parses queries and the clauses of SELECT. */
 final class QueryParser {
     private static final int MAX_GROUPING_SETS = 4096;
+
+    private static final Set<String> LABELS_THAT_NEED_AS = Set.copyOf(
+            Splitter.on(' ')
+                    .splitToList(
+                            "array as char character create day except fetch filter for from grant group having hour intersect into isnull limit minute"
+                                    + " month notnull offset on order over overlaps precision returning second to union varying where window with within without year"));
 
     private final Parser parser;
 
@@ -98,10 +107,15 @@ final class QueryParser {
 
     private Query.SortItem sortItem() {
         Node value = parser.expression();
-        if (in().peekKeyword("using")) {
-            throw in().unsupported("ORDER BY with USING");
+        boolean descending;
+        if (in().acceptKeyword("using")) {
+            descending = in().acceptSymbol(">");
+            if (!descending && !in().acceptSymbol("<")) {
+                throw in().unsupported("ORDER BY with this operator");
+            }
+        } else {
+            descending = !in().acceptKeyword("asc") && in().acceptKeyword("desc");
         }
-        boolean descending = !in().acceptKeyword("asc") && in().acceptKeyword("desc");
         boolean nullsFirst =
                 in().acceptKeywords("nulls", "first") || (!in().acceptKeywords("nulls", "last") && descending);
         return new Query.SortItem(value, descending, nullsFirst);
@@ -168,7 +182,10 @@ final class QueryParser {
             return new Query.Target(new Node.Star(List.of()), null);
         }
         Node value = parser.expression();
-        return new Query.Target(value, in().acceptKeyword("as") || in().peekName() ? in().expectIdentifier() : null);
+        boolean bare = in().peek().kind() == Token.Kind.QUOTED_IDENTIFIER
+                || (in().peek().kind() == Token.Kind.WORD
+                        && !LABELS_THAT_NEED_AS.contains(in().peek().text()));
+        return new Query.Target(value, bare || in().acceptKeyword("as") ? in().expectIdentifier() : null);
     }
 
     private Map<String, Node.Window> windows() {
@@ -187,11 +204,12 @@ final class QueryParser {
 
     /** Multiplies ROLLUP, CUBE and GROUPING SETS out into the sets that they stand for. */
     private List<List<Node>> groupBy() {
-        if (in().peekKeyword("distinct")) {
-            throw in().unsupported("GROUP BY DISTINCT");
+        boolean distinct = !in().acceptKeyword("all") && in().acceptKeyword("distinct");
+        List<List<Node>> sets = product(in().commaSeparated(this::groupingItem));
+        if (distinct && sets.size() > 1) {
+            throw PgException.unsupported("GROUP BY DISTINCT with several grouping sets");
         }
-        in().acceptKeyword("all");
-        return product(in().commaSeparated(this::groupingItem));
+        return sets;
     }
 
     private List<List<Node>> groupingItem() {

@@ -1,11 +1,13 @@
 package io.tidewater.dialect.syntax;
 
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause. */
 public sealed interface Source {
-    record Alias(String name, List<String> columns) {}
+    /** The {@code types} are those of a column definition list; otherwise there are none. */
+    record Alias(String name, List<String> columns, List<TypeName> types) {}
 
     record Table(
             @Nullable String schema, String name, @Nullable Alias alias, int offset) implements Source {}
@@ -13,6 +15,9 @@ public sealed interface Source {
     record Derived(Query query, boolean lateral, @Nullable Alias alias) implements Source {}
 
     record Function(Node call, boolean ordinality, @Nullable Alias alias) implements Source {}
+
+    /** A join in parentheses, whose tables an alias hides. */
+    record Renamed(Source join, Alias alias) implements Source {}
 
     record Join(JoinType type, Source left, Source right, Condition condition) implements Source {}
 

@@ -1,7 +1,11 @@
 package io.tidewater.dialect.syntax;
 
 import io.tidewater.dialect.syntax.Source.JoinType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgwire.sql.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -75,14 +79,17 @@ final class SourceParser {
             if (parser.peekQuery()) {
                 Query query = parser.queries.query();
                 in().expectSymbol(")");
-                return new Source.Derived(query, lateral, alias());
+                Source.Alias alias = alias();
+                if (alias == null) {
+                    throw new PgException(SqlState.SYNTAX_ERROR, "subquery in FROM must have an alias")
+                            .withHint("For example, FROM (SELECT ...) [AS] foo.");
+                }
+                return new Source.Derived(query, lateral, alias);
             }
             Source joins = source();
             in().expectSymbol(")");
-            if (alias() != null) {
-                throw in().unsupported("an alias for a join");
-            }
-            return joins;
+            Source.Alias alias = alias();
+            return alias == null ? joins : new Source.Renamed(joins, alias);
         }
         if (in().peekKeyword("rows") && in().peek(1).isKeyword("from")) {
             throw in().unsupported("ROWS FROM");
@@ -119,14 +126,19 @@ final class SourceParser {
             return null;
         }
         String name = in().expectName();
-        return new Source.Alias(name, in().peekSymbol("(") ? in().parenthesized(this::aliasColumn) : List.of());
-    }
-
-    private String aliasColumn() {
-        String name = in().expectName();
-        if (in().peek().isIdentifier()) {
-            throw in().unsupported("a column definition list");
+        List<TypeName> types = new ArrayList<>();
+        List<String> columns = !in().peekSymbol("(")
+                ? List.of()
+                : in().parenthesized(() -> {
+                    String column = in().expectName();
+                    if (in().peek().isIdentifier()) {
+                        types.add(TypeName.parse(in()));
+                    }
+                    return column;
+                });
+        if (!types.isEmpty() && types.size() != columns.size()) {
+            throw in().syntaxError();
         }
-        return name;
+        return new Source.Alias(name, columns, types);
     }
 }

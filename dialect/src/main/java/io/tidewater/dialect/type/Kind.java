@@ -1,6 +1,8 @@
 package io.tidewater.dialect.type;
 
 import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.PrintedType;
+import io.tidewater.pgwire.TypeIdentity;
 
 /** A PostgreSQL type without its modifiers. */
 public enum Kind {
@@ -14,9 +16,9 @@ public enum Kind {
     FLOAT4(PgType.FLOAT4, "FLOAT"),
     FLOAT8(PgType.FLOAT8, "DOUBLE"),
     OID(PgType.OID, "BIGINT"),
-    REGCLASS(2205, 2210, "regclass", "BIGINT"),
-    REGTYPE(2206, 2211, "regtype", "BIGINT"),
-    REGNAMESPACE(4089, 4090, "regnamespace", "BIGINT"),
+    REGCLASS(PrintedType.REGCLASS, "BIGINT"),
+    REGTYPE(PrintedType.REGTYPE, "BIGINT"),
+    REGNAMESPACE(PrintedType.REGNAMESPACE, "BIGINT"),
     TEXT(PgType.TEXT, "VARCHAR"),
     VARCHAR(PgType.VARCHAR, "VARCHAR"),
     BPCHAR(PgType.BPCHAR, "VARCHAR"),
@@ -34,52 +36,31 @@ public enum Kind {
     JSON(PgType.JSON, "VARCHAR"),
     JSONB(PgType.JSONB, "VARCHAR"),
     /** One dimension only. */
-    ARRAY(2277, 0, "anyarray", ""),
+    ARRAY(PrintedType.ANYARRAY, ""),
     /** An anonymous row. */
-    RECORD(2249, 2287, "record", ""),
-    /** Its labels can be compared for equality. Their order is not mirrored. */
-    ENUM(25, 1009, "anyenum", "VARCHAR"),
-    /** Any other type: it can be selected, tested for null and cast to text. */
-    OPAQUE(25, 1009, "opaque", "VARCHAR");
+    RECORD(PrintedType.RECORD, ""),
+    /** Held as its labels. */
+    ENUM(PrintedType.ANYENUM, "VARCHAR"),
+    /** Any other type, held as its text. It can at least be selected, tested for null and cast to text. */
+    OPAQUE(PrintedType.ANYELEMENT, "VARCHAR");
 
-    private final int oid;
-    private final int arrayOid;
-    private final String catalogName;
-    private final String sqlName;
+    @SuppressWarnings("ImmutableEnumChecker") // Both kinds of identity are enums.
+    private final TypeIdentity identity;
+
     private final String engineName;
 
-    Kind(PgType type, String engineName) {
-        this(type.oid(), type.array().map(PgType::oid).orElse(0), type.typeName(), type.sqlName(), engineName);
-    }
-
-    Kind(int oid, int arrayOid, String name, String engineName) {
-        this(oid, arrayOid, name, name, engineName);
-    }
-
-    Kind(int oid, int arrayOid, String catalogName, String sqlName, String engineName) {
-        this.oid = oid;
-        this.arrayOid = arrayOid;
-        this.catalogName = catalogName;
-        this.sqlName = sqlName;
+    Kind(TypeIdentity identity, String engineName) {
+        this.identity = identity;
         this.engineName = engineName;
     }
 
-    public int oid() {
-        return oid;
-    }
-
-    public int arrayOid() {
-        return arrayOid;
+    TypeIdentity identity() {
+        return identity;
     }
 
     /** The name in {@code pg_type}. */
     public String catalogName() {
-        return catalogName;
-    }
-
-    /** The name that {@code format_type} and error messages use. */
-    public String sqlName() {
-        return sqlName;
+        return identity.typeName();
     }
 
     String engineName() {
@@ -87,15 +68,15 @@ public enum Kind {
     }
 
     public boolean isInteger() {
-        return this == INT2 || this == INT4 || this == INT8;
+        return identity instanceof PgType type && type.isInteger();
     }
 
     public boolean isFloat() {
-        return this == FLOAT4 || this == FLOAT8;
+        return identity instanceof PgType type && type.isFloat();
     }
 
     public boolean isNumber() {
-        return isInteger() || isFloat() || this == NUMERIC;
+        return identity instanceof PgType type && type.isNumber();
     }
 
     public boolean isObjectId() {
@@ -103,7 +84,7 @@ public enum Kind {
     }
 
     public boolean isString() {
-        return this == TEXT || this == VARCHAR || this == BPCHAR || this == NAME;
+        return identity instanceof PgType type && type.isString();
     }
 
     public boolean isDateTime() {

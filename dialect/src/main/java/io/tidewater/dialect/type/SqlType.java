@@ -1,5 +1,9 @@
 package io.tidewater.dialect.type;
 
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.TypeIdentity;
+import io.tidewater.pgwire.UserType;
 import io.tidewater.table.schema.ColumnType;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -12,9 +16,11 @@ import java.util.stream.IntStream;
  *     <em>fixed</em>: all its values have the same scale, and the engine holds them as decimals. Any other numeric is
  *     held as its text.
  * @param members an array's element, or a record's fields
- * @param name the name of an enum, an opaque type or a vector (a catalog array that counts from 0); otherwise empty
+ * @param identity of a vector (a catalog array that counts from 0), an enum or an opaque type; otherwise the kind's
+ * @param labels an enum's, in order; none if the mirror has yet to learn them
  */
-public record SqlType(Kind kind, int precision, int scale, List<Field> members, String name) {
+public record SqlType(
+        Kind kind, int precision, int scale, List<Field> members, TypeIdentity identity, List<String> labels) {
     public static final int MAX_FIXED_DIGITS = ColumnType.MAX_DIGITS;
 
     public static final SqlType UNKNOWN = of(Kind.UNKNOWN);
@@ -31,29 +37,34 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
     public static final SqlType INTERVAL = of(Kind.INTERVAL);
     public static final SqlType JSON = of(Kind.JSON);
 
-    /** The size of the header that PostgreSQL counts into a type modifier. */
-    private static final int HEADER = 4;
-
     public record Field(String name, SqlType type) {}
+
+    private SqlType(Kind kind, int precision, int scale, List<Field> members) {
+        this(kind, precision, scale, members, kind.identity(), List.of());
+    }
 
     public static SqlType of(Kind kind) {
         return sized(kind, 0);
     }
 
     public static SqlType sized(Kind kind, int length) {
-        return new SqlType(kind, length, 0, List.of(), "");
+        return new SqlType(kind, length, 0, List.of());
     }
 
     public static SqlType numeric(int precision, int scale) {
-        return new SqlType(Kind.NUMERIC, precision, scale, List.of(), "");
+        return new SqlType(Kind.NUMERIC, precision, scale, List.of());
     }
 
-    public static SqlType named(Kind kind, String name) {
-        return new SqlType(kind, 0, 0, List.of(), name);
+    public static SqlType opaque(TypeIdentity identity) {
+        return new SqlType(Kind.OPAQUE, 0, 0, List.of(), identity, List.of());
+    }
+
+    static SqlType enumeration(UserType identity, List<String> labels) {
+        return new SqlType(Kind.ENUM, 0, 0, List.of(), identity, List.copyOf(labels));
     }
 
     public static SqlType record(List<Field> fields) {
-        return new SqlType(Kind.RECORD, 0, 0, List.copyOf(fields), "");
+        return new SqlType(Kind.RECORD, 0, 0, List.copyOf(fields));
     }
 
     /** The type of a mirrored column. */
@@ -78,7 +89,7 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
         };
     }
 
-    /** Reads a name as {@code format_type} prints it, or {@code enum <name>}. An unknown one is opaque. */
+    /** Reads a {@linkplain ColumnType#sourceName mirrored type's name}. An unknown one is opaque. */
     public static SqlType parse(String name) {
         return SqlTypes.parse(name);
     }
@@ -90,12 +101,12 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
 
     /** An array that keeps this type's modifiers. Only the steps of a rewrite use it. */
     public SqlType list() {
-        return new SqlType(Kind.ARRAY, 0, 0, List.of(new Field("", this)), "");
+        return new SqlType(Kind.ARRAY, 0, 0, List.of(new Field("", this)));
     }
 
     /** An array that counts from 0, and prints with spaces, as those of the catalogs do. */
-    public SqlType vector(String vectorName) {
-        return new SqlType(Kind.ARRAY, 0, 0, array().members, vectorName);
+    public SqlType vector(TypeIdentity vector) {
+        return new SqlType(Kind.ARRAY, 0, 0, array().members, vector, List.of());
     }
 
     public SqlType element() {
@@ -121,7 +132,7 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
     }
 
     public boolean isVector() {
-        return kind == Kind.ARRAY && !name.isEmpty();
+        return kind == Kind.ARRAY && identity != kind.identity();
     }
 
     /** Whether scans deliver, and results carry, this type as PostgreSQL's text for it. */
@@ -144,11 +155,13 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
         };
     }
 
+    /** An array's element; any other type itself. */
+    public SqlType scalar() {
+        return kind == Kind.ARRAY && !isVector() ? element() : this;
+    }
+
     public int oid() {
-        if (isVector()) {
-            return element().is(Kind.INT2) ? SqlTypes.INT2VECTOR : SqlTypes.OIDVECTOR;
-        }
-        return kind == Kind.ARRAY ? element().kind.arrayOid() : kind.oid();
+        return kind == Kind.ARRAY && !isVector() ? element().identity.arrayOid() : identity.oid();
     }
 
     /** PostgreSQL's {@code atttypmod}. */
@@ -156,28 +169,15 @@ public record SqlType(Kind kind, int precision, int scale, List<Field> members, 
         if (precision == 0) {
             return -1;
         }
-        return (kind == Kind.NUMERIC ? precision << 16 | scale : precision) + HEADER;
-    }
-
-    /** This type with the length, or precision and scale, that an {@code atttypmod} stands for. */
-    public SqlType withModifier(int modifier) {
-        int size = modifier - HEADER;
-        return switch (kind) {
-            case NUMERIC -> size < 0 ? this : numeric(size >> 16, size & 0xffff);
-            case VARCHAR, BPCHAR -> size < 0 ? this : sized(kind, size);
-            default -> this;
-        };
+        return (isFixed() ? DataType.numeric(precision, scale) : DataType.varchar(precision)).typmod();
     }
 
     /** The name that {@code format_type} gives. */
     @Override
     public String toString() {
-        if (!name.isEmpty()) {
-            return name;
-        }
-        if (kind == Kind.ARRAY) {
+        if (kind == Kind.ARRAY && !isVector()) {
             return element() + "[]";
         }
-        return kind.sqlName() + (precision == 0 ? "" : "(" + precision + (isFixed() ? "," + scale : "") + ")");
+        return identity instanceof PgType type ? new DataType(type, modifier()).toString() : identity.sqlName();
     }
 }

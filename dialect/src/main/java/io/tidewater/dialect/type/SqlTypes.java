@@ -1,65 +1,93 @@
 package io.tidewater.dialect.type;
 
+import io.tidewater.pgwire.PrintedType;
+import io.tidewater.pgwire.TypeIdentity;
+import io.tidewater.pgwire.UserType;
+import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgwire.sql.TypeName;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Finds types by name and by object id. */
 public final class SqlTypes {
-    static final int INT2VECTOR = 22;
-    static final int OIDVECTOR = 30;
+    /** How mirrors named an enum before its labels were mirrored. */
+    private static final String UNLABELLED_ENUM = "enum ";
 
-    private static final String ENUM_PREFIX = "enum ";
-    private static final Pattern MODIFIERS = Pattern.compile("\\((\\d+)[^)]*\\)");
+    private static final List<SqlType> BUILT_IN = new ArrayList<>();
     private static final Map<String, SqlType> BY_NAME = new HashMap<>();
     private static final Map<Integer, SqlType> BY_OID = new HashMap<>();
 
     static {
-        for (Kind kind : EnumSet.complementOf(EnumSet.of(Kind.ARRAY, Kind.RECORD, Kind.ENUM, Kind.OPAQUE))) {
-            SqlType type = SqlType.of(kind);
-            BY_NAME.put(kind.catalogName(), type);
-            BY_NAME.put(kind.sqlName(), type);
-            BY_OID.put(kind.oid(), type);
-            if (kind != Kind.UNKNOWN) {
-                BY_NAME.put("_" + kind.catalogName(), type.array());
-                BY_OID.put(kind.arrayOid(), type.array());
-            }
-        }
-        addVector("int2vector", SqlType.INT2);
-        addVector("oidvector", SqlType.OID);
+        EnumSet.complementOf(EnumSet.of(Kind.ARRAY, Kind.RECORD, Kind.ENUM, Kind.OPAQUE))
+                .forEach(kind -> add(SqlType.of(kind)));
+        add(SqlType.INT2.vector(PrintedType.INT2VECTOR));
+        add(SqlType.OID.vector(PrintedType.OIDVECTOR));
+        Arrays.stream(PrintedType.values())
+                .filter(type -> !BY_OID.containsKey(type.oid()))
+                .forEach(type -> add(SqlType.opaque(type)));
     }
 
     private SqlTypes() {}
 
-    private static void addVector(String name, SqlType element) {
-        SqlType vector = element.vector(name);
-        BY_NAME.put(name, vector);
-        BY_OID.put(vector.oid(), vector);
+    private static void add(SqlType type) {
+        TypeIdentity identity = type.identity();
+        BUILT_IN.add(type);
+        BY_NAME.put(identity.typeName(), type);
+        BY_OID.put(identity.oid(), type);
+        if (identity.arrayOid() != 0) {
+            BY_NAME.put("_" + identity.typeName(), type.array());
+            BY_OID.put(identity.arrayOid(), type.array());
+        }
     }
 
-    public static Optional<SqlType> find(String name) {
-        return Optional.ofNullable(BY_NAME.get(name));
+    /** PostgreSQL's own types, without their arrays. */
+    public static List<SqlType> builtIn() {
+        return List.copyOf(BUILT_IN);
+    }
+
+    /** The built-in type of a name, without its modifiers and brackets. */
+    public static Optional<SqlType> find(TypeName name) {
+        return Optional.ofNullable(name.schema() == null ? BY_NAME.get(name.name()) : null);
     }
 
     public static Optional<SqlType> find(int oid) {
         return Optional.ofNullable(BY_OID.get(oid));
     }
 
-    static SqlType parse(String name) {
-        if (name.endsWith("[]")) {
-            return parse(name.substring(0, name.length() - 2)).array();
+    static SqlType parse(String text) {
+        if (BY_NAME.containsKey(text)) {
+            return BY_NAME.get(text);
+        } else if (text.startsWith(UNLABELLED_ENUM)) {
+            return SqlType.enumeration(
+                    new UserType("public", text.substring(UNLABELLED_ENUM.length()), true), List.of());
         }
-        if (name.startsWith(ENUM_PREFIX)) {
-            return SqlType.named(Kind.ENUM, name.substring(ENUM_PREFIX.length()));
+        boolean isEnum = text.startsWith("enum(");
+        // The modifiers of an extension's type need not be numbers.
+        TokenCursor tokens =
+                TokenCursor.of(isEnum ? text : text.replaceFirst("\\([^\"()]*[A-Za-z][^\"()]*\\)(?=(\\[])?$)", ""));
+        List<String> labels = isEnum && tokens.acceptKeyword("enum") ? labels(tokens) : List.of();
+        TypeName name = TypeName.parse(tokens);
+        var user = new UserType(Objects.requireNonNullElse(name.schema(), "public"), name.name(), isEnum);
+        SqlType type = find(name)
+                .map(found -> found.kind().isString() && !name.modifiers().isEmpty()
+                        ? SqlType.sized(found.kind(), name.modifiers().getFirst())
+                        : found)
+                .orElseGet(() -> isEnum ? SqlType.enumeration(user, labels) : SqlType.opaque(user));
+        return name.array() ? type.array() : type;
+    }
+
+    private static List<String> labels(TokenCursor tokens) {
+        if (tokens.peek(1).isSymbol(")")) {
+            tokens.expectSymbol("(");
+            tokens.expectSymbol(")");
+            return List.of();
         }
-        Matcher modifiers = MODIFIERS.matcher(name);
-        int length = modifiers.find() ? Integer.parseInt(modifiers.group(1)) : 0;
-        String bare = name.startsWith("interval ") ? "interval" : modifiers.replaceAll("");
-        return find(bare)
-                .map(type -> type.kind().isString() ? SqlType.sized(type.kind(), length) : type)
-                .orElseGet(() -> SqlType.named(Kind.OPAQUE, name));
+        return tokens.parenthesized(tokens::expectString);
     }
 }

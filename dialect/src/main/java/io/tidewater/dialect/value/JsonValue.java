@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,29 +144,6 @@ public record JsonValue(String json) {
         return type().equals(other.type()) && key().equals(other.key());
     }
 
-    /** JSON for jsonb's {@code ||}: two objects merge, and anything else joins as arrays. */
-    public String concat(JsonValue other) {
-        boolean objects = isObject() && other.isObject();
-        return Stream.of(this, other)
-                .map(each -> objects || each.isArray() ? each.json.substring(1, each.json.length() - 1) : each.json)
-                .filter(content -> !content.isEmpty())
-                .collect(Collectors.joining(", ", objects ? "{" : "[", objects ? "}" : "]"));
-    }
-
-    /** JSON for a jsonb without a key, or without the strings that equal it. */
-    public String without(String key) {
-        if (isObject()) {
-            return members().stream()
-                    .filter(member -> !member.key.equals(key))
-                    .map(member -> quote(member.key) + ": " + member.value.json)
-                    .collect(Collectors.joining(", ", "{", "}"));
-        }
-        return require("array").elements().stream()
-                .map(JsonValue::json)
-                .filter(element -> !element.equals(quote(key)))
-                .collect(Collectors.joining(", ", "[", "]"));
-    }
-
     /** Text that is equal for equal jsonb values, whose numbers may differ in scale. */
     public String key() {
         if (isObject() || isArray()) {
@@ -176,6 +152,26 @@ public record JsonValue(String json) {
         return type().equals("number")
                 ? new BigDecimal(json).stripTrailingZeros().toString()
                 : json;
+    }
+
+    /** Text whose byte order is jsonb's order: by type, then by size, then part by part. */
+    public String orderKey() {
+        return json.equals("[]") ? "" : nestedOrderKey();
+    }
+
+    private String nestedOrderKey() {
+        return switch (type()) {
+            case "null" -> "1";
+            case "string" -> "2" + unquoted().replace("\1", "\1\2") + "\1\1";
+            case "number" -> "3" + Numerics.key(new BigDecimal(json)) + "\1";
+            case "boolean" -> "4" + json;
+            default -> {
+                List<JsonValue> parts = parts();
+                yield parts.stream()
+                        .map(JsonValue::nestedOrderKey)
+                        .collect(Collectors.joining("", "%d%010d".formatted(isArray() ? 5 : 6, parts.size()), ""));
+            }
+        };
     }
 
     /** The values between the brackets, with an object's keys among them. */

@@ -34,7 +34,7 @@ public final class ValueRange {
         boolean temporal = type.kind().isDateTime() || type.is(Kind.INTERVAL);
         return new PgException(
                 temporal ? SqlState.DATETIME_FIELD_OVERFLOW : SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                type.kind().sqlName() + " out of range",
+                type.identity().sqlName() + " out of range",
                 cause);
     }
 

@@ -8,6 +8,7 @@ import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.Codecs;
 import io.tidewater.pgwire.codec.Floats;
 import io.tidewater.pgwire.codec.Interval;
@@ -24,8 +25,10 @@ public final class ValueText {
     private ValueText() {}
 
     public static Object parse(String text, SqlType type, ZoneId zone) {
-        if (type.is(Kind.TEXT) || type.is(Kind.ENUM)) {
+        if (type.is(Kind.TEXT)) {
             return text;
+        } else if (type.is(Kind.ENUM)) {
+            return label(text, labels(type), type.toString());
         }
         DataType wire = wireType(type);
         var datum = new Datum();
@@ -55,6 +58,24 @@ public final class ValueText {
             }
             default -> value.toString();
         };
+    }
+
+    /** An enum's labels, in order. */
+    public static List<String> labels(SqlType type) {
+        if (type.labels().isEmpty()) {
+            throw PgException.unsupported("using the enum " + type + ", whose labels the mirror does not know,")
+                    .withHint("Run `tidewater postgres install`, and restart capture.");
+        }
+        return type.labels();
+    }
+
+    public static String label(String text, List<String> labels, String type) {
+        if (!labels.contains(text)) {
+            throw new PgException(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "invalid input value for enum " + type + ": \"" + text + "\"");
+        }
+        return text;
     }
 
     /** The content of a bytea. */

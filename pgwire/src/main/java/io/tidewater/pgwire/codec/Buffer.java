@@ -94,6 +94,13 @@ public final class Buffer {
         INT.set(bytes, offset, value);
     }
 
+    /** Appends what {@code content} does, behind its length. */
+    public void putSized(Runnable content) {
+        int start = extend(Integer.BYTES) + Integer.BYTES;
+        content.run();
+        setInt(start - Integer.BYTES, size() - start);
+    }
+
     public void putLong(long value) {
         int at = extend(8);
         LONG.set(bytes, at, value);

@@ -18,6 +18,13 @@ final class Output {
         }
     }
 
+    /** Writes the binary form of a value that is given as text. */
+    static void writeBinary(PgType type, String text, ZoneId zone, Buffer out) {
+        var value = new Datum();
+        Codecs.parse(text, DataType.of(type), zone, value);
+        write(DataType.of(type), true, value, zone, out);
+    }
+
     static void writeLong(DataType type, boolean binary, long value, ZoneId zone, Buffer out) {
         if (type.base() == PgType.NUMERIC) {
             writeDecimal(binary, value, type.hasModifier() ? type.scale() : 0, out);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -87,21 +88,22 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
     }
 
     void writeBinary(PgType elementType, ZoneId zone, Buffer out) {
+        writeBinary(elementType.oid(), element -> Output.writeBinary(elementType, element, zone, out), out);
+    }
+
+    void writeBinary(int elementOid, Consumer<String> writeElement, Buffer out) {
         out.putInt(dimensions.size());
         out.putInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
-        out.putInt(elementType.oid());
+        out.putInt(elementOid);
         for (Dimension dimension : dimensions) {
             out.putInt(dimension.length());
             out.putInt(dimension.lowerBound());
         }
-        var value = new Datum();
         for (String element : elements) {
-            out.putInt(-1);
-            if (element != null) {
-                int start = out.size();
-                Codecs.parse(element, DataType.of(elementType), zone, value);
-                Output.write(DataType.of(elementType), true, value, zone, out);
-                out.setInt(start - 4, out.size() - start);
+            if (element == null) {
+                out.putInt(-1);
+            } else {
+                out.putSized(() -> writeElement.accept(element));
             }
         }
     }

@@ -9,6 +9,7 @@ import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.RowWriter;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class RowEncoder implements RowWriter {
     protected final Buffer out;
 
+    private final List<Field> fields;
     private final DataType[] types;
     private final boolean[] binary;
     private final ZoneId zone;
@@ -26,6 +28,7 @@ public abstract class RowEncoder implements RowWriter {
 
     protected RowEncoder(List<Field> fields, boolean[] binary, ZoneId zone, Buffer out) {
         this.types = fields.stream().map(Field::type).toArray(DataType[]::new);
+        this.fields = fields;
         this.binary = binary;
         this.zone = zone;
         this.out = out;
@@ -71,7 +74,13 @@ public abstract class RowEncoder implements RowWriter {
 
     @Override
     public final void writeBytes(byte[] bytes, int offset, int length) {
-        Output.writeBytes(begin(), binary[column], bytes, offset, offset + length, zone, out);
+        DataType type = begin();
+        Field.Printed printed = binary[column] ? fields.get(column).printed() : null;
+        if (printed == null) {
+            Output.writeBytes(type, binary[column], bytes, offset, offset + length, zone, out);
+        } else {
+            PrintedOutput.writeBinary(printed, new String(bytes, offset, length, StandardCharsets.UTF_8), zone, out);
+        }
         end();
     }
 

@@ -12,10 +12,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The options of a COPY statement. The lists name columns, and {@code "*"} stands for all. */
 public record CopyOptions(
-        boolean csv,
+        Format format,
         byte delimiter,
         String nullText,
         Header header,
@@ -26,10 +27,20 @@ public record CopyOptions(
         List<String> forceNull) {
     public static final CopyOptions TEXT = parse(TokenCursor.of(""));
 
+    public enum Format {
+        TEXT,
+        CSV,
+        BINARY
+    }
+
     public enum Header {
         NONE,
         PRESENT,
         MATCH
+    }
+
+    public boolean csv() {
+        return format == Format.CSV;
     }
 
     /** Parses what follows STDIN or STDOUT, in the parenthesized syntax or the older one. */
@@ -91,8 +102,11 @@ public record CopyOptions(
 
     private static CopyOptions of(Map<String, List<String>> given) {
         String format = take(given, "format", "text").toLowerCase(Locale.ROOT);
-        if (!format.equals("text") && !format.equals("csv")) {
+        if (!List.of("text", "csv", "binary").contains(format)) {
             throw PgException.unsupported("COPY format \"" + format + "\"");
+        }
+        if (format.equals("binary") && Stream.of("delimiter", "null", "header").anyMatch(given::containsKey)) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
         }
         String encoding = take(given, "encoding", "UTF8");
         if (!encoding.matches("(?i)utf-?8|unicode")) {
@@ -107,7 +121,7 @@ public record CopyOptions(
         }
         byte quote = oneByte(given, "quote", '"');
         var options = new CopyOptions(
-                csv,
+                Format.valueOf(format.toUpperCase(Locale.ROOT)),
                 oneByte(given, "delimiter", csv ? ',' : '\t'),
                 take(given, "null", csv ? "" : "\\N"),
                 header(take(given, "header", "false")),
@@ -125,12 +139,12 @@ public record CopyOptions(
     }
 
     private void checkUnambiguous() {
-        String reserved = csv ? "\r\n" + (char) quote : "\r\n\\.abcdefghijklmnopqrstuvwxyz0123456789";
+        String reserved = csv() ? "\r\n" + (char) quote : "\r\n\\.abcdefghijklmnopqrstuvwxyz0123456789";
         if (reserved.indexOf(delimiter) >= 0) {
             throw new PgException(
                     SqlState.INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"" + (char) delimiter + "\"");
         }
-        if (nullText.chars().anyMatch(c -> c == delimiter || c == '\r' || c == '\n' || (csv && c == quote))) {
+        if (nullText.chars().anyMatch(c -> c == delimiter || c == '\r' || c == '\n' || (csv() && c == quote))) {
             throw new PgException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "COPY null representation cannot contain the delimiter, the quote or a line break");

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@link SessionCommand}s. */
 final class CommandRunner {
-    private final Client client;
+    private final ConnectedClient client;
     private final Session session;
     private final Transaction transaction;
     private final Namespace names;
     private final SessionSettings settings;
 
-    CommandRunner(Client client, Session session, Transaction transaction, Namespace names) {
+    CommandRunner(ConnectedClient client, Session session, Transaction transaction, Namespace names) {
         this.client = client;
         this.session = session;
         this.transaction = transaction;
@@ -56,6 +56,10 @@ final class CommandRunner {
                         .map(setting -> List.of(setting.getKey(), setting.getValue(), ""))
                         .toList());
             case SessionCommand.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
+            case SessionCommand.Prepare(String name, var types, String sql) ->
+                done("PREPARE", () -> prepare(name, types, sql));
+            case SessionCommand.Execute _ ->
+                throw new IllegalArgumentException("EXECUTE runs as a statement of the session");
             case SessionCommand.Deallocate(String name) -> deallocate(name);
             case SessionCommand.NothingToDo(String tag) -> Result.Done.of(tag);
         };
@@ -88,6 +92,15 @@ final class CommandRunner {
         }
         settings.resetAll();
         names.closeStatements();
+    }
+
+    private void prepare(String name, List<PgType> types, String sql) {
+        client.startStatement(session);
+        try {
+            names.addStatement(name, Prepared.OfSession.of(session, sql, types));
+        } finally {
+            client.endStatement();
+        }
     }
 
     private Result deallocate(@Nullable String name) {

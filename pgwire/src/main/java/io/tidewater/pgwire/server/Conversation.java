@@ -142,15 +142,14 @@ final class Conversation {
         client.startStatement(session);
         try {
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
-            if (command.isPresent()) {
+            if (command.orElse(null) instanceof SessionCommand.Execute execute) {
+                transaction.checkNotFailed();
+                return new Prepared.OfSession(new ExecuteStatement(execute, names, session, client), declaredTypes);
+            } else if (command.isPresent()) {
                 return new Prepared.Command(command.get(), declaredTypes, commands.fields(command.get()));
             }
             transaction.checkNotFailed();
-            Statement statement = session.prepare(span.sql(), declaredTypes);
-            List<PgType> types = new ArrayList<>(statement.parameterTypes());
-            // A client may declare parameters that the statement does not use.
-            types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
-            return new Prepared.OfSession(statement, types);
+            return Prepared.OfSession.of(session, span.sql(), declaredTypes);
         } catch (PgException e) {
             throw e.position() > 0 ? e.at(e.position() - 1 + span.offset()) : e;
         } finally {

@@ -100,7 +100,7 @@ final class MessageWriter {
             putString(buffer, fields.get(i).name());
             buffer.putInt(0); // No table,
             buffer.putShort(0); // and no column of one.
-            buffer.putInt(type.base().oid());
+            buffer.putInt(fields.get(i).oid());
             buffer.putShort(type.base().size());
             buffer.putInt(type.typmod());
             buffer.putShort(binary[i] ? 1 : 0);
@@ -108,12 +108,14 @@ final class MessageWriter {
         end();
     }
 
-    /** Starts a COPY in the text format: {@code G} from the client, {@code H} to it. */
-    void copyResponse(char type, int columns) {
+    /** Starts a COPY: {@code G} from the client, {@code H} to it. */
+    void copyResponse(char type, int columns, boolean binary) {
         begin(type);
-        buffer.put(0);
+        buffer.put(binary ? 1 : 0);
         buffer.putShort(columns);
-        buffer.put(new byte[2 * columns]);
+        for (int i = 0; i < columns; i++) {
+            buffer.putShort(binary ? 1 : 0);
+        }
         end();
     }
 

@@ -7,10 +7,18 @@ import io.tidewater.pgwire.copy.CopyOptions;
 import io.tidewater.pgwire.copy.CopyReader;
 import io.tidewater.pgwire.copy.CopyWriter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a portal and moves its rows, in either direction. */
 final class PortalRunner {
+    /** A signature, no flags and no extension. */
+    private static final byte[] BINARY_COPY_HEADER =
+            "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+
+    private static final byte[] NOTHING = {};
+
     private final ConnectedClient client;
     private final Session session;
     private final Transaction transaction;
@@ -73,7 +81,8 @@ final class PortalRunner {
             Result.Done done = switch (result) {
                 case Result.Done finished -> finished;
                 case Result.Rows rows -> select(portal, rows, maxRows > 0 ? maxRows : Long.MAX_VALUE);
-                case Result.CopyOut copy -> copyOut(copy);
+                case Result.CopyOut copy ->
+                    copy.options().format() == CopyOptions.Format.BINARY ? copyOutBinary(copy) : copyOut(copy);
                 case Result.CopyIn copy -> copyIn(copy);
             };
             if (done != null && portal.isBound()) {
@@ -106,7 +115,7 @@ final class PortalRunner {
     private Result.@Nullable Done select(Portal portal, Result.Rows rows, long limit) throws IOException {
         var row = new DataRowWriter(
                 portal.fields(), portal.binaryColumns(), client.settings().zone(), out.buffer);
-        long sent = sendRows('D', rows, row, limit);
+        long sent = sendRows('D', NOTHING, rows, row, limit);
         if (sent == limit) {
             out.send(MessageWriter.PORTAL_SUSPENDED);
             return null;
@@ -114,10 +123,12 @@ final class PortalRunner {
         return rows.done(sent);
     }
 
-    private long sendRows(char messageType, Result.Rows rows, RowEncoder row, long limit) throws IOException {
+    private long sendRows(char messageType, byte[] prefix, Result.Rows rows, RowEncoder row, long limit)
+            throws IOException {
         for (long sent = 0; sent < limit; sent++) {
             client.checkCancelled();
             out.begin(messageType);
+            out.buffer.put(prefix);
             row.beginRow();
             if (!rows.next(row)) {
                 out.abandon();
@@ -133,23 +144,42 @@ final class PortalRunner {
     private Result.Done copyOut(Result.CopyOut copy) throws IOException {
         var row =
                 new CopyWriter(copy.fields(), copy.options(), client.settings().zone(), out.buffer);
-        out.copyResponse('H', copy.fields().size());
+        out.copyResponse('H', copy.fields().size(), false);
         if (copy.options().header() != CopyOptions.Header.NONE) {
             out.begin('d');
             row.writeHeader();
             out.end();
         }
-        long sent = sendRows('d', copy.rows(), row, Long.MAX_VALUE);
+        long sent = sendRows('d', NOTHING, copy.rows(), row, Long.MAX_VALUE);
 
+        out.send(MessageWriter.COPY_DONE);
+        return new Result.Done("COPY", sent);
+    }
+
+    /** Drivers expect the file's header in the message of the first row, and its trailer in a message of its own. */
+    private Result.Done copyOutBinary(Result.CopyOut copy) throws IOException {
+        boolean[] binary = new boolean[copy.fields().size()];
+        Arrays.fill(binary, true);
+        var row = new DataRowWriter(copy.fields(), binary, client.settings().zone(), out.buffer);
+        out.copyResponse('H', binary.length, true);
+        long sent = sendRows('d', BINARY_COPY_HEADER, copy.rows(), row, 1);
+        sent += sent == 0 ? 0 : sendRows('d', NOTHING, copy.rows(), row, Long.MAX_VALUE);
+        out.begin('d');
+        out.buffer.put(sent == 0 ? BINARY_COPY_HEADER : NOTHING);
+        out.buffer.putShort(-1);
+        out.end();
         out.send(MessageWriter.COPY_DONE);
         return new Result.Done("COPY", sent);
     }
 
     /** After an error here, {@link Conversation} drops the COPY messages that are still on their way. */
     private Result.Done copyIn(Result.CopyIn copy) throws IOException {
+        if (copy.options().format() == CopyOptions.Format.BINARY) {
+            throw PgException.unsupported("COPY FROM in the binary format");
+        }
         var reader =
                 new CopyReader(copy.fields(), copy.options(), client.settings().zone(), copy.rows());
-        out.copyResponse('G', copy.fields().size());
+        out.copyResponse('G', copy.fields().size(), false);
         out.flush();
         while (true) {
             char type = in.next();

@@ -3,6 +3,7 @@ package io.tidewater.pgwire.server;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.session.SessionCommand;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,16 @@ sealed interface Prepared {
         private final List<PgType> parameterTypes;
         private @Nullable List<Field> described;
 
-        OfSession(Statement statement, List<PgType> parameterTypes) {
+        OfSession(Statement statement, List<PgType> declaredTypes) {
             this.statement = statement;
-            this.parameterTypes = parameterTypes;
+            parameterTypes = new ArrayList<>(statement.parameterTypes());
+            // A client may declare parameters that the statement does not use.
+            parameterTypes.addAll(
+                    declaredTypes.subList(Math.min(parameterTypes.size(), declaredTypes.size()), declaredTypes.size()));
+        }
+
+        static OfSession of(Session session, String sql, List<PgType> declaredTypes) {
+            return new OfSession(session.prepare(sql, declaredTypes), declaredTypes);
         }
 
         Statement statement() {

@@ -1,5 +1,7 @@
 package io.tidewater.pgwire.session;
 
+import io.tidewater.pgwire.PgType;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,12 @@ public sealed interface SessionCommand {
     record ShowAll() implements SessionCommand {}
 
     record DiscardAll() implements SessionCommand {}
+
+    /** The statement lies behind spaces, so that errors point at the right place. */
+    record Prepare(String name, List<PgType> types, String statement) implements SessionCommand {}
+
+    /** Each argument is an expression. */
+    record Execute(String name, List<String> arguments) implements SessionCommand {}
 
     /** A null name stands for all prepared statements. */
     record Deallocate(@Nullable String name) implements SessionCommand {}

@@ -2,16 +2,19 @@ package io.tidewater.pgwire.session;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.session.SessionCommand.ModeChange;
 import io.tidewater.pgwire.session.TransactionMode.Isolation;
 import io.tidewater.pgwire.sql.Lexer;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The grammar of {@link SessionCommand}. */
@@ -30,6 +33,8 @@ final class SessionCommandParser {
                     .put("reset", SessionCommandParser::reset)
                     .put("show", SessionCommandParser::show)
                     .put("discard", SessionCommandParser::discard)
+                    .put("prepare", SessionCommandParser::prepare)
+                    .put("execute", SessionCommandParser::execute)
                     .put("deallocate", SessionCommandParser::deallocate)
                     .put("unlisten", SessionCommandParser::unlisten)
                     .buildOrThrow();
@@ -215,6 +220,47 @@ final class SessionCommandParser {
         }
         tokens.expectKeyword("all");
         return new SessionCommand.DiscardAll();
+    }
+
+    private SessionCommand prepare() {
+        if (tokens.peekKeyword("transaction") && tokens.peek(1).kind() == Token.Kind.STRING) {
+            throw tokens.unsupported("two-phase commit");
+        }
+        String name = tokens.expectName();
+        List<PgType> types = tokens.peekSymbol("(")
+                ? tokens.parenthesized(() -> TypeName.parse(tokens).resolve().base())
+                : List.of();
+        tokens.expectKeyword("as");
+        if (!tokens.peekSymbol("(")
+                && Stream.of("select", "with", "values", "table", "insert", "update", "delete")
+                        .noneMatch(tokens::peekKeyword)) {
+            throw tokens.syntaxError();
+        }
+        int start = tokens.peek().start();
+        tokens.reset(Integer.MAX_VALUE);
+        return new SessionCommand.Prepare(
+                name, types, " ".repeat(start) + tokens.sql().substring(start));
+    }
+
+    private SessionCommand execute() {
+        return new SessionCommand.Execute(
+                tokens.expectName(), tokens.peekSymbol("(") ? tokens.parenthesized(this::expression) : List.of());
+    }
+
+    /** The text up to the next comma or closing parenthesis that is not nested. */
+    private String expression() {
+        int start = tokens.peek().start();
+        int depth = 0;
+        do {
+            if (tokens.atEnd() || (depth == 0 && (tokens.peekSymbol(",") || tokens.peekSymbol(")")))) {
+                throw tokens.syntaxError();
+            }
+            Token token = tokens.next();
+            depth += token.isSymbol("(") || token.isSymbol("[")
+                    ? 1
+                    : token.isSymbol(")") || token.isSymbol("]") ? -1 : 0;
+        } while (depth > 0 || !(tokens.peekSymbol(",") || tokens.peekSymbol(")")));
+        return tokens.sql().substring(start, tokens.peek(-1).end());
     }
 
     private SessionCommand deallocate() {

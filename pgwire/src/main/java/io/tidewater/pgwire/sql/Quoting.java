@@ -2,6 +2,7 @@ package io.tidewater.pgwire.sql;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Writes names and text so that SQL reads them back unchanged. */
@@ -24,6 +25,11 @@ public final class Quoting {
 
     public static boolean isReserved(String lowerCaseWord) {
         return RESERVED.contains(lowerCaseWord);
+    }
+
+    /** Whether every PostgreSQL table has a hidden column of this name. */
+    public static boolean isSystemColumn(String name) {
+        return Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax").contains(name);
     }
 
     /** Always in double quotes. */

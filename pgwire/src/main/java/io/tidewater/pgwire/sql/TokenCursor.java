@@ -56,8 +56,9 @@ public final class TokenCursor {
         return index;
     }
 
+    /** A mark past the last token is the end. */
     public void reset(int mark) {
-        index = mark;
+        index = Math.min(mark, tokens.size() - 1);
     }
 
     public boolean peekKeyword(String keyword) {

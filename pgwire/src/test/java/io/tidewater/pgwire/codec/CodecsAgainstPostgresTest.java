@@ -14,7 +14,7 @@ import io.tidewater.pgwire.copy.CopyReader;
 import io.tidewater.pgwire.copy.CopyWriter;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.testkit.TestPostgres;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -290,7 +290,7 @@ class CodecsAgainstPostgresTest {
     }
 
     private void compare(String typeName, String inputs) throws SQLException {
-        DataType type = TypeNames.parse(typeName);
+        DataType type = TypeName.parse(typeName).resolve();
         String send = ask(
                 "SELECT typsend::text FROM pg_type WHERE oid = " + type.base().oid());
         for (String input : Splitter.on('|').split(inputs)) {
@@ -309,12 +309,12 @@ class CodecsAgainstPostgresTest {
     }
 
     private void compareCast(String from, String to, String inputs) {
-        DataType target = TypeNames.parse(to);
+        DataType target = TypeName.parse(to).resolve();
         for (String input : Splitter.on('|').split(inputs)) {
             String cast = Quoting.literal(input) + "::" + from + "::" + to;
             expect(cast, ask("SELECT concat(" + cast + ")"), () -> {
                 var value = new Datum();
-                Codecs.cast(input, TypeNames.parse(from).base(), target, zone, value);
+                Codecs.cast(input, TypeName.parse(from).resolve().base(), target, zone, value);
                 return Codecs.format(target, value, zone);
             });
         }

@@ -14,7 +14,7 @@ import io.tidewater.pgwire.codec.Codecs;
 import io.tidewater.pgwire.copy.CopyOptions;
 import io.tidewater.pgwire.session.TransactionMode;
 import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,7 +87,7 @@ final class ScratchBackend implements Backend {
                         return Result.Done.inserted(1);
                     });
                 case "table" -> new Plan(List.of(), () -> noteFields, _ -> Result.Rows.ofText(notes));
-                case "echo" -> echo(TypeNames.parse(tokens), declared);
+                case "echo" -> echo(TypeName.parse(tokens).resolve(), declared);
                 case "count" -> new Plan(List.of(), () -> NOTE_FIELDS.subList(0, 1), _ -> endless());
                 case "wait" -> new Plan(List.of(), List::of, _ -> awaitCancel());
                 case "copy" -> copy(tokens);

@@ -118,8 +118,7 @@ public final class Catalog {
     private void alter(MirroredTable known, SourceTable now, Notice.Described notice) {
         // Rows that are being copied, or are indexed by their content, depend on the columns staying as they are.
         boolean rigid = isPending(known) || outlet.indexesRows(known);
-        Optional<MirroredTable> altered =
-                known.altered(now, notice).filter(it -> !rigid || it.schema().equals(known.schema()));
+        Optional<MirroredTable> altered = known.altered(now, notice).filter(it -> !rigid || it.hasShapeOf(known));
         if (altered.isEmpty()) {
             LOG.info("Copying {} again: DDL changed its rows", now);
             drop(known);

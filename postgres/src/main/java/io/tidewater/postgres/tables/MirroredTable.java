@@ -45,6 +45,26 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
                 .toArray(ValueDecoder[]::new);
     }
 
+    /** Whether the two differ at most in the names of their types, which hold the labels of enums. */
+    boolean hasShapeOf(MirroredTable other) {
+        return shape().equals(other.shape());
+    }
+
+    private TableSchema shape() {
+        return schema(
+                id(),
+                0,
+                source,
+                schema.sourceColumns().stream()
+                        .map(it -> new Column(
+                                it.id(),
+                                it.name(),
+                                it.type().kind() == ColumnType.Kind.OTHER ? ColumnType.other("") : it.type(),
+                                it.nullable(),
+                                it.initialDefault()))
+                        .toList());
+    }
+
     /** The table after DDL, or empty if its stored rows no longer say what the source's do. */
     Optional<MirroredTable> altered(SourceTable now, Notice.Described notice) {
         boolean sameRows = now.key().equals(source.key())
@@ -82,7 +102,8 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
         if (!sameType && !holdsUnchanged(old.type(), fresh.type())) {
             return Optional.empty();
         }
-        ColumnType type = sameType ? old.type() : fresh.type();
+        // The same type may have a new name, or new labels.
+        ColumnType type = fresh.type();
         return Optional.of(new Column(
                 old.id(),
                 now.name(),

@@ -25,6 +25,10 @@ public record SourceColumn(
         return new DataType(PgType.byOid((int) type).orElse(PgType.UNKNOWN), typmod);
     }
 
+    boolean isEnum() {
+        return typeName.startsWith("enum ") || (typeName.startsWith("enum(") && !typeName.endsWith("[]"));
+    }
+
     /** The mirror's own type for the column, where one holds its ordinary values. */
     ColumnType mirrorType() {
         DataType data = dataType();

@@ -46,7 +46,7 @@ public final class ValueDecoder {
         this.column = column;
         this.type = base == PgType.NUMERIC && !asText ? column.dataType() : DataType.of(base);
         this.isLong = mirrorType.isLong();
-        if (base.isString() || base == PgType.JSON || column.typeName().startsWith("enum ")) {
+        if (base.isString() || base == PgType.JSON || column.isEnum()) {
             form = Form.VERBATIM;
         } else if (base == PgType.JSONB) {
             form = Form.JSONB;

@@ -246,14 +246,19 @@ BEGIN
   PERFORM set_config('tidewater.preparing', coalesce(was_preparing, ''), true);
 END $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.describe_column(a pg_attribute) RETURNS json LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.describe_column(a pg_attribute) RETURNS json LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp AS $$
   WITH RECURSIVE under(type, typmod) AS (
     SELECT a.atttypid, a.atttypmod
     UNION ALL SELECT t.typbasetype, t.typtypmod FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype = 'd')
   SELECT json_build_object(
     'number', a.attnum, 'name', a.attname, 'not_null', a.attnotnull,
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
-    'type_name', CASE t.typtype WHEN 'e' THEN 'enum ' || t.typname ELSE format_type(t.oid, under.typmod) END)
+    'type_name', coalesce((
+      SELECT format('enum(%s) %s.%I%s',
+        (SELECT string_agg(quote_literal(enumlabel), ',' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = e.oid),
+        e.typnamespace::regnamespace, e.typname, CASE WHEN e.oid <> t.oid THEN '[]' END)
+      FROM pg_type e WHERE e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'), format_type(t.oid, under.typmod)))
   FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype <> 'd'
 $$;
 

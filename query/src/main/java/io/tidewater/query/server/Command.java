@@ -54,8 +54,8 @@ sealed interface Command {
                 "import",
                 "reassign",
                 "security");
-        private static final Set<String> UNSUPPORTED = Set.of(
-                "call", "do", "listen", "unlisten", "notify", "lock", "load", "checkpoint", "prepare", "execute");
+        private static final Set<String> UNSUPPORTED =
+                Set.of("call", "do", "listen", "unlisten", "notify", "lock", "load", "checkpoint", "execute");
 
         private final TokenCursor tokens;
 

@@ -5,7 +5,6 @@ import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
@@ -41,7 +40,7 @@ final class QueryPlan {
     QueryPlan(Namespace namespace, Translation translation) {
         this.namespace = namespace;
         this.translation = translation;
-        fields = translation.columns().stream().map(QueryPlan::field).toList();
+        fields = translation.columns().stream().map(ResultColumn::field).toList();
         for (ScanPlan scan : translation.scans()) {
             Mirrored table = namespace.mirrored(scan.table());
             if (table != null) {
@@ -125,11 +124,7 @@ final class QueryPlan {
         return requests;
     }
 
-    private static Field field(ResultColumn column) {
-        return new Field(column.name(), new DataType(wireType(column.type()), column.modifier()));
-    }
-
-    /** A type that the protocol does not know travels as text, and is called so. */
+    /** A parameter of a type that the protocol does not know travels as text, and is called so. */
     private static PgType wireType(SqlType type) {
         return PgType.byOid(type.oid()).filter(known -> known != PgType.UNKNOWN).orElse(PgType.TEXT);
     }

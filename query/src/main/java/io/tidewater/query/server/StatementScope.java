@@ -141,6 +141,8 @@ final class StatementScope {
                 yield settings.get(arguments.getFirst());
             }
             case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
+            case "#user_types" ->
+                new CatalogRows(namespace, grants, searchPath()).types().directory();
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);

@@ -4,9 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.Relation;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
@@ -14,7 +12,6 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +24,6 @@ public final class CatalogRows {
     private static final long FIRST_USER_OID = 16_384;
     private static final long HEAP = 2;
     private static final long BTREE = 403;
-    private static final long DEFAULT_COLLATION = 100;
 
     /** A table's objects have consecutive ids, in this order. */
     private enum Part {
@@ -64,7 +60,8 @@ public final class CatalogRows {
                 schemas().forEach(name -> out.add().with("oid", schemaOid(name)).with("nspname", name));
             case "pg_class" -> entries().forEach(entry -> addClass(entry, out));
             case "pg_attribute" -> entries().forEach(entry -> addAttributes(entry, out));
-            case "pg_type" -> addTypes(out);
+            case "pg_type" -> types().addTypes(out);
+            case "pg_enum" -> types().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
             case "pg_constraint" -> keyed().forEach(keyed -> addConstraint(keyed, out));
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
@@ -78,7 +75,7 @@ public final class CatalogRows {
             }
             case "pg_collation" -> {
                 out.add()
-                        .with("oid", DEFAULT_COLLATION)
+                        .with("oid", TypeRows.DEFAULT_COLLATION)
                         .with("collname", "default")
                         .with("collprovider", "d");
                 out.add()
@@ -105,15 +102,20 @@ public final class CatalogRows {
         }
     }
 
+    public TypeRows types() {
+        return new TypeRows(tables);
+    }
+
     private Set<String> schemas() {
         Set<String> schemas = new LinkedHashSet<>(SystemSchema.SCHEMAS);
         schemas.add("public");
         tables.forEach(table -> schemas.add(table.namespace()));
+        schemas.addAll(types().schemas());
         return schemas;
     }
 
     /** Schemas have no ids of their own, and clients expect an oid to stay the same from one query to the next. */
-    private static long schemaOid(String name) {
+    static long schemaOid(String name) {
         return WELL_KNOWN_SCHEMAS.getOrDefault(
                 name,
                 FIRST_USER_OID
@@ -192,51 +194,11 @@ public final class CatalogRows {
                     .with("attnum", ++number)
                     .with("atttypid", column.type().oid())
                     .with("atttypmod", column.type().modifier())
-                    .with("attlen", length(column.type()))
-                    .with("attstorage", length(column.type()) < 0 ? "x" : "p")
+                    .with("attlen", TypeRows.length(column.type()))
+                    .with("attstorage", TypeRows.length(column.type()) < 0 ? "x" : "p")
                     .with("attnotnull", column.notNull())
-                    .with("attcollation", collation(column.type()));
+                    .with("attcollation", TypeRows.collation(column.type()));
         }
-    }
-
-    private static void addTypes(SystemRows out) {
-        for (Kind kind :
-                EnumSet.complementOf(EnumSet.of(Kind.UNKNOWN, Kind.ARRAY, Kind.RECORD, Kind.ENUM, Kind.OPAQUE))) {
-            SqlType type = SqlType.of(kind);
-            addType(type, kind.catalogName(), kind.catalogName(), out).with("typarray", kind.arrayOid());
-            addType(type.array(), "_" + kind.catalogName(), "array_", out).with("typelem", kind.oid());
-        }
-    }
-
-    private static SystemRows addType(SqlType type, String name, String functionPrefix, SystemRows out) {
-        return out.add()
-                .with("oid", type.oid())
-                .with("typname", name)
-                .with("typlen", length(type))
-                .with("typcategory", category(type.kind()))
-                .with("typinput", functionPrefix + "in")
-                .with("typoutput", functionPrefix + "out")
-                .with("typreceive", functionPrefix + "recv")
-                .with("typsend", functionPrefix + "send")
-                .with("typcollation", collation(type));
-    }
-
-    private static char category(Kind kind) {
-        return switch (kind) {
-            case ARRAY -> 'A';
-            case BOOL -> 'B';
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
-            case INTERVAL -> 'T';
-            default -> kind.isNumber() || kind.isObjectId() ? 'N' : kind.isString() ? 'S' : 'U';
-        };
-    }
-
-    private static int length(SqlType type) {
-        return PgType.byOid(type.oid()).map(PgType::size).orElse(-1);
-    }
-
-    private static long collation(SqlType type) {
-        return (type.is(Kind.ARRAY) ? type.element() : type).kind().isString() ? DEFAULT_COLLATION : 0;
     }
 
     private static void addIndex(TableSchema table, SystemRows out) {

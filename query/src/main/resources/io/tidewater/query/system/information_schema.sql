@@ -14,7 +14,8 @@ CREATE VIEW information_schema.columns AS
     SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
         a.attname AS column_name, a.attnum::int4 AS ordinal_position, NULL::varchar AS column_default,
         CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
-        CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE format_type(a.atttypid, NULL) END::varchar AS data_type,
+        CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN tn.nspname <> 'pg_catalog' THEN 'USER-DEFINED'
+            ELSE format_type(a.atttypid, NULL) END::varchar AS data_type,
         CASE WHEN t.typcategory = 'S' AND a.atttypmod >= 4 THEN a.atttypmod - 4 END AS character_maximum_length,
         CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
             WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(a.atttypmod, -1) - 4) / 65536 END AS numeric_precision,
@@ -24,13 +25,14 @@ CREATE VIEW information_schema.columns AS
             WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
         CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
         NULL::name AS collation_name, NULL::name AS domain_schema, NULL::name AS domain_name,
-        current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema, t.typname AS udt_name,
+        current_database() AS udt_catalog, tn.nspname AS udt_schema, t.typname AS udt_name,
         'NO'::varchar AS is_identity, NULL::varchar AS identity_generation, 'NEVER'::varchar AS is_generated,
         NULL::varchar AS generation_expression, 'NO'::varchar AS is_updatable
     FROM pg_catalog.pg_attribute a
     JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
     JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
+    JOIN pg_catalog.pg_namespace tn ON tn.oid = t.typnamespace
     WHERE c.relkind <> 'i';
 CREATE VIEW information_schema.table_constraints AS
     SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, key_name AS constraint_name,

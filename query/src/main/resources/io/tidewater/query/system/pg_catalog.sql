@@ -138,6 +138,7 @@ CREATE FUNCTION current_setting(text) RETURNS text;
 CREATE FUNCTION current_setting(text, bool) RETURNS text;
 CREATE FUNCTION set_config(text, text, bool) RETURNS text;
 CREATE FUNCTION pg_sleep(float8) RETURNS text;
+CREATE FUNCTION "#user_types"() RETURNS json;
 CREATE FUNCTION pg_backend_pid() RETURNS int4;
 CREATE FUNCTION pg_cancel_backend(int4) RETURNS bool;
 CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool;
@@ -149,7 +150,9 @@ CREATE FUNCTION pg_client_encoding() RETURNS name RETURN 'UTF8';
 CREATE FUNCTION pg_get_userbyid(oid) RETURNS name RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);
 CREATE FUNCTION pg_table_is_visible(oid) RETURNS bool RETURN $1 IN (SELECT oid FROM pg_catalog.tidewater_visible);
 CREATE TABLE pg_catalog.tidewater_visible (oid oid);
-CREATE FUNCTION pg_type_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
+CREATE FUNCTION pg_type_is_visible(oid) RETURNS bool RETURN $1 IN (
+    SELECT t.oid FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace
+    WHERE n.nspname = ANY (current_schemas(true)));
 CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text

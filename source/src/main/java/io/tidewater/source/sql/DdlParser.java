@@ -3,8 +3,9 @@ package io.tidewater.source.sql;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.source.sql.Command.Alteration;
 import io.tidewater.source.sql.Command.ColumnDefinition;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ final class DdlParser {
         tokens.acceptKeyword("column");
         String name = columnName("after RENAME");
         tokens.expectKeyword("to");
-        return new Command.RenameColumn(name, tokens.expectName());
+        return new Command.RenameColumn(name, newColumn(tokens.expectName()));
     }
 
     private Alteration alteration() {
@@ -96,7 +97,7 @@ final class DdlParser {
             tokens.acceptKeyword("column");
             String name = columnName("after ALTER");
             if (tokens.acceptKeyword("type") || tokens.acceptKeywords("set", "data", "type")) {
-                return new Command.ChangeType(name, TypeNames.parse(tokens));
+                return new Command.ChangeType(name, TypeName.parse(tokens).resolve());
             }
             throw Syntax.unexpected(tokens, "in ALTER COLUMN");
         }
@@ -104,8 +105,8 @@ final class DdlParser {
     }
 
     private ColumnDefinition column(String where) {
-        String name = columnName(where);
-        DataType type = TypeNames.parse(tokens);
+        String name = newColumn(columnName(where));
+        DataType type = TypeName.parse(tokens).resolve();
         boolean notNull = false;
         boolean nullable = false;
         Expression defaultValue = null;
@@ -167,5 +168,13 @@ final class DdlParser {
         if (!tokens.acceptKeyword("table")) {
             throw Syntax.unexpected(tokens, "after " + verb);
         }
+    }
+
+    private static String newColumn(String name) {
+        if (Quoting.isSystemColumn(name)) {
+            throw new PgException(
+                    SqlState.DUPLICATE_COLUMN, "column name \"" + name + "\" conflicts with a system column name");
+        }
+        return name;
     }
 }

@@ -8,7 +8,7 @@ import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeNames;
+import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.source.sql.Expression.Arithmetic;
 import io.tidewater.source.sql.Expression.Cast;
 import io.tidewater.source.sql.Expression.ColumnName;
@@ -153,7 +153,7 @@ final class ExpressionParser {
         Expression value = primary();
         while (tokens.acceptSymbol("::")) {
             deepen();
-            value = new Cast(value, TypeNames.parse(tokens));
+            value = new Cast(value, TypeName.parse(tokens).resolve());
         }
         return value;
     }
@@ -196,7 +196,7 @@ final class ExpressionParser {
             tokens.expectSymbol("(");
             Expression operand = value();
             tokens.expectKeyword("as");
-            Cast cast = new Cast(operand, TypeNames.parse(tokens));
+            Cast cast = new Cast(operand, TypeName.parse(tokens).resolve());
             tokens.expectSymbol(")");
             return cast;
         }
@@ -211,7 +211,7 @@ final class ExpressionParser {
         if (!typeName || !tokens.peekName()) {
             return Optional.empty();
         }
-        DataType type = TypeNames.parse(tokens);
+        DataType type = TypeName.parse(tokens).resolve();
         return Optional.of(new Cast(new Literal(tokens.expectString(), PgType.UNKNOWN), type));
     }
 

@@ -7,7 +7,8 @@ import java.util.UUID;
  *
  * @param precision the digits of a numeric, or the length of a varchar (0 for any); otherwise 0
  * @param scale a numeric's digits after the point; otherwise 0
- * @param sourceName for {@link Kind#OTHER}, PostgreSQL's name for the type; otherwise empty
+ * @param sourceName for {@link Kind#OTHER}, PostgreSQL's name for the type, which for an enum or an array of one
+ *     follows its labels in order: {@code enum('low','high') public.level}; otherwise empty
  */
 public record ColumnType(Kind kind, int precision, int scale, String sourceName) {
     public static final int MAX_LONG_DIGITS = 18;

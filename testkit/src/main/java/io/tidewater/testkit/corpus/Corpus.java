@@ -10,7 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 
-/** The shop, and the files of queries about it. */
+/** The shop, the subscription service, and the files of queries about them. */
 public final class Corpus {
     private Corpus() {}
 
@@ -25,11 +25,15 @@ public final class Corpus {
         execute(postgres, resource(Corpus.class, "schema.sql"));
     }
 
+    public static void createService(Connection postgres) throws SQLException {
+        execute(postgres, resource(Corpus.class, "service.sql"));
+    }
+
     public static void changeShop(Connection postgres) throws SQLException {
         execute(postgres, resource(Corpus.class, "changes.sql"));
     }
 
-    /** The queries of {@code ordinary}, {@code approximate}, {@code corners} or {@code errors}. */
+    /** The queries of a file beside this class, such as {@code ordinary}. */
     public static List<Probe> queries(String name) {
         return resource(Corpus.class, name + ".sql")
                 .lines()

@@ -11,15 +11,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** How Tidewater's answers to some queries compare with PostgreSQL's. Each list describes the queries of its kind. */
 public final class Verdicts {
-    /** The corpus's types that Tidewater describes to clients as text. */
-    private static final Set<String> DESCRIBED_AS_TEXT = Set.of("product_state", "inet", "record", "regtype");
 
     private final double tolerance;
     private final List<String> same = new ArrayList<>();
@@ -106,10 +103,7 @@ public final class Verdicts {
     }
 
     private String difference(Table expected, Table actual, boolean ordered) {
-        List<Answer.Column> columns = expected.columns().stream()
-                .map(column ->
-                        DESCRIBED_AS_TEXT.contains(column.type()) ? new Answer.Column(column.name(), "text") : column)
-                .toList();
+        List<Answer.Column> columns = expected.columns();
         if (!columns.equals(actual.columns())) {
             return "expected " + columns + " but got " + actual.columns();
         } else if (expected.rows().size() != actual.rows().size()) {

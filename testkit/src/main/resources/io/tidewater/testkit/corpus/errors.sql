@@ -51,3 +51,22 @@ SELECT jsonb_array_length(attrs) FROM products
 SELECT generate_series(1, 5, 0)
 SELECT percentile_cont(2) WITHIN GROUP (ORDER BY total) FROM orders
 SELECT sum(id) OVER (ORDER BY id ROWS -1 PRECEDING) FROM orders
+SELECT id FROM products WHERE state = 'sold'
+SELECT id FROM products WHERE state IN ('live', 'Live')
+SELECT id FROM products WHERE state <> ALL ('{live,gone}')
+SELECT id FROM products WHERE state = ? -- sold
+SELECT category::product_state FROM products
+SELECT coalesce(state, '') FROM products
+SELECT id FROM products WHERE state = category
+SELECT 1 year
+SELECT placed_at::date day FROM orders
+SELECT min(photo) FROM products
+SELECT CASE WHEN id < 0 THEN 1 / 0 END FROM pairs
+SELECT id FROM pairs WHERE id > 0 OR 2147483647 + 1 > 0
+SELECT coalesce(id, 1 / 0) FROM pairs
+SELECT id IS UNKNOWN FROM pairs
+SELECT * FROM (SELECT 1)
+SELECT id COLLATE "C" FROM pairs
+SELECT 1::float(54)
+SELECT 'a'::varchar(1, 2)
+SELECT nowhere.pairs.id FROM pairs

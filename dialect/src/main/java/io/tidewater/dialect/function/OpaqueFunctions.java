@@ -1,0 +1,137 @@
+package io.tidewater.dialect.function;
+
+import com.google.common.base.CharMatcher;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.dialect.value.ValueText;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.TypeIdentity;
+import io.tidewater.pgwire.UserType;
+import io.tidewater.pgwire.codec.Inet;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.ZoneOffset;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** What can be done with the types that are held as their text, other than ranges. */
+final class OpaqueFunctions {
+    /** An instant, as the mirror stores it inside another value. */
+    private static final Pattern INSTANT =
+            Pattern.compile("\\d{4,}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(\\.\\d+)?\\+00( BC)?");
+
+    /** Equal values of these types have one text. */
+    private static final Set<TypeIdentity> EQUAL_AS_TEXT = Set.of(
+            PrintedType.MONEY,
+            PrintedType.INT4RANGE,
+            PrintedType.INT8RANGE,
+            PrintedType.DATERANGE,
+            PrintedType.TSRANGE,
+            PrintedType.TSTZRANGE);
+
+    private static final Set<TypeIdentity> ORDERED_AS_TEXT =
+            Set.of(PrintedType.MACADDR, PrintedType.MACADDR8, PrintedType.BIT, PrintedType.VARBIT);
+
+    private OpaqueFunctions() {}
+
+    static void define(FunctionTable table) {
+        table.scalar("#rezone(text, text) text")
+                .java((String text, String zone) -> INSTANT.matcher(text)
+                        .replaceAll(found -> ValueText.print(
+                                ValueText.parse(found.group(), SqlType.TIMESTAMPTZ, ZoneOffset.UTC),
+                                SqlType.TIMESTAMPTZ,
+                                Timestamps.zone(zone))));
+        table.scalar("#zoneless(text, text) text").java((String text, String type) -> {
+            if (INSTANT.matcher(text).find()) {
+                throw PgException.unsupported("showing a timestamp inside a value of type " + type + " outside UTC")
+                        .withHint("SET TimeZone = 'UTC'.");
+            }
+            return text;
+        });
+        // The source's lc_monetary decides what the text means, so only its commonest form is read.
+        table.scalar("#money_to_numeric(money) numeric").java((String text) -> {
+            if (!text.matches("-?\\$[\\d,]+\\.\\d\\d")) {
+                throw PgException.unsupported("computing with money that is written as " + text);
+            }
+            return new BigDecimal(CharMatcher.anyOf("$,").removeFrom(text));
+        });
+        table.scalar("#bits_to_int4(text, int4) int4")
+                .java((String text, Long length) -> (int) bits(text, length, Integer.SIZE));
+        table.scalar("#bits_to_int8(text, int4) int8")
+                .java((String text, Long length) -> bits(text, length, Long.SIZE));
+        networks(table);
+    }
+
+    private static void networks(FunctionTable table) {
+        table.scalar("#read_inet(text, text) inet")
+                .java((String text, String _) -> Inet.parse(text).toString());
+        table.scalar("#read_cidr(text, text) cidr").java((String text, String _) -> {
+            Inet inet = Inet.parse(text);
+            if (!inet.equals(inet.network())) {
+                throw new PgException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid cidr value: \"" + text + "\"");
+            }
+            return withPrefix(inet);
+        });
+        table.scalar("#cidr_to_inet(cidr) inet")
+                .java((String text) -> Inet.parse(text).toString());
+        table.scalar("network #inet_to_cidr(inet) cidr")
+                .java((String text) -> withPrefix(Inet.parse(text).network()));
+        table.scalar("#inet_to_text(inet) text").java((String text) -> withPrefix(Inet.parse(text)));
+        table.scalar("#inet_key(inet) text")
+                .java((String text) -> Inet.parse(text).key());
+        table.scalar("host(inet) text").java((String text) -> Inet.parse(text).host());
+        table.scalar("masklen(inet) int4")
+                .java((String text) -> Inet.parse(text).prefix());
+        table.scalar("family(inet) int4").java((String text) -> Inet.parse(text).family());
+        table.scalar(">>=(inet, inet) bool")
+                .java((String net, String other) -> Inet.parse(net).covers(Inet.parse(other)));
+        table.scalar(">>(inet, inet)").as("$1 >>= $2 AND masklen($1) < masklen($2)");
+        table.scalar("<<=(inet, inet)").as("$2 >>= $1");
+        table.scalar("<<(inet, inet)").as("$2 >> $1");
+        table.scalar("&&(inet, inet)").as("$1 >>= $2 OR $2 >>= $1");
+    }
+
+    static Expr key(Functions functions, Expr value, boolean ordered) {
+        TypeIdentity type = value.type().identity();
+        if (type == PrintedType.INET || type == PrintedType.CIDR) {
+            return functions.call("#inet_key", value);
+        } else if (ORDERED_AS_TEXT.contains(type) || (!ordered && EQUAL_AS_TEXT.contains(type))) {
+            return value;
+        }
+        throw PgException.unsupported((ordered ? "ordering" : "comparing") + " values of type " + value.type());
+    }
+
+    /** Whether the stored text, which shows instants in UTC, may not be what this session should see. */
+    static boolean dependsOnZone(Functions functions, SqlType type) {
+        boolean mayHoldInstants = type.identity() instanceof UserType user
+                ? !Set.of("citext", "hstore").contains(user.typeName())
+                : type.identity() == PrintedType.TSTZRANGE || type.identity() == PrintedType.TSTZMULTIRANGE;
+        return mayHoldInstants && !TimeOperators.isUtc(functions.zone());
+    }
+
+    /** The parts of a composite are not mirrored, so an instant in one cannot be told from a text that looks like it. */
+    static Expr inSessionZone(Functions functions, Expr stored, SqlType type) {
+        Expr text = Core.relabel(stored, SqlType.TEXT);
+        return type.identity() instanceof UserType
+                ? functions.call("#zoneless", text, Expr.text(type.toString()))
+                : functions.call("#rezone", text, functions.zone());
+    }
+
+    private static String withPrefix(Inet inet) {
+        return inet.host() + "/" + inet.prefix();
+    }
+
+    /** The number in a bit string's text, once that is cut or padded to a length. */
+    private static long bits(String text, long length, int most) {
+        if (!text.matches("[xX]\\p{XDigit}+") || length < 1 || length > most) {
+            throw PgException.unsupported("reading \"" + text + "\" as bit(" + length + ")");
+        }
+        return new BigInteger(text.substring(1), 16)
+                .shiftLeft((int) length - 4 * (text.length() - 1))
+                .longValue();
+    }
+}

@@ -1,0 +1,15 @@
+package io.tidewater.pgwire;
+
+/** How PostgreSQL's catalog knows a type. */
+public interface TypeIdentity {
+    int oid();
+
+    /** The id of the type of its arrays; 0 if there is none. */
+    int arrayOid();
+
+    /** {@code pg_type.typname}, such as {@code int4}. */
+    String typeName();
+
+    /** The name that {@code format_type} and error messages use, such as {@code integer}. */
+    String sqlName();
+}

@@ -1,0 +1,29 @@
+package io.tidewater.pgwire;
+
+import com.google.common.hash.Hashing;
+import io.tidewater.pgwire.sql.Quoting;
+
+/**
+ * A type that the source database or an extension defines. Its id comes from its name, so that it is the same on every
+ * node and in every query.
+ */
+public record UserType(String schema, String typeName, boolean isEnum) implements TypeIdentity {
+    private static final int FIRST_OID = 1 << 30;
+
+    @Override
+    public int oid() {
+        return FIRST_OID
+                + (Hashing.murmur3_32_fixed().hashUnencodedChars(sqlName()).asInt() >>> 3 << 1);
+    }
+
+    @Override
+    public int arrayOid() {
+        return oid() + 1;
+    }
+
+    @Override
+    public String sqlName() {
+        return (schema.equals("public") ? "" : Quoting.identifierIfNeeded(schema) + ".")
+                + Quoting.identifierIfNeeded(typeName);
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.pgwire.server;
+
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgwire.codec.EncodedValues;
+import io.tidewater.pgwire.session.SessionCommand;
+import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgwire.sql.TokenCursor;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** SQL's EXECUTE: computes its arguments, and runs a prepared statement with them. */
+final class ExecuteStatement implements Statement {
+    private final SessionCommand.Execute command;
+    private final Namespace names;
+    private final Session session;
+    private final Client client;
+
+    ExecuteStatement(SessionCommand.Execute command, Namespace names, Session session, Client client) {
+        this.command = command;
+        this.names = names;
+        this.session = session;
+        this.client = client;
+    }
+
+    @Override
+    public List<PgType> parameterTypes() {
+        return List.of();
+    }
+
+    @Override
+    public List<Field> fields() {
+        return target().statement().fields();
+    }
+
+    @Override
+    public Result execute(Values unused) {
+        Prepared.OfSession target = target();
+        List<PgType> types = target.parameterTypes();
+        if (types.size() != command.arguments().size()) {
+            throw new PgException(
+                    SqlState.SYNTAX_ERROR,
+                    "wrong number of parameters for prepared statement \"" + command.name() + "\"");
+        }
+        var texts = new Buffer(0);
+        int[] starts = new int[types.size()];
+        int[] lengths = new int[types.size()];
+        for (int i = 0; i < types.size(); i++) {
+            String text = argument(i, types.get(i));
+            starts[i] = texts.size();
+            texts.putText(Objects.requireNonNullElse(text, ""));
+            lengths[i] = text == null ? -1 : texts.size() - starts[i];
+        }
+        var values = new EncodedValues();
+        values.reset(texts.array(), types.size(), client.settings().zone());
+        for (int i = 0; i < types.size(); i++) {
+            values.set(i, types.get(i), false, starts[i], lengths[i]);
+        }
+        return target.statement().execute(values);
+    }
+
+    private Prepared.OfSession target() {
+        if (names.statement(command.name()) instanceof Prepared.OfSession prepared) {
+            return prepared;
+        }
+        throw PgException.unsupported("EXECUTE of a statement that is not a query");
+    }
+
+    /** The text of an argument once it is assigned to its parameter's type. */
+    private @Nullable String argument(int index, PgType type) {
+        String expression = command.arguments().get(index);
+        TokenCursor tokens = TokenCursor.of(expression);
+        Token first = tokens.next();
+        if (tokens.atEnd() && (first.kind() == Token.Kind.STRING || first.isKeyword("null"))) {
+            return first.kind() == Token.Kind.STRING ? first.text() : null;
+        }
+        Statement select = session.prepare("SELECT (" + expression + ")", List.of());
+        if (!select.parameterTypes().isEmpty()) {
+            throw new PgException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+        }
+        PgType given = select.fields().getFirst().type().base();
+        if (!Codecs.isAssignable(given, type)) {
+            throw new PgException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "parameter $%d of type %s cannot be coerced to the expected type %s"
+                            .formatted(index + 1, given.sqlName(), type.sqlName()));
+        }
+        String text = onlyValue(select);
+        if (text == null) {
+            return null;
+        }
+        var value = new Datum();
+        Codecs.cast(text, given, DataType.of(type), client.settings().zone(), value);
+        return Codecs.format(DataType.of(type), value, client.settings().zone());
+    }
+
+    private @Nullable String onlyValue(Statement select) {
+        var cells = new Buffer(0);
+        var row = new DataRowWriter(
+                select.fields(), new boolean[1], client.settings().zone(), cells);
+        try (var rows = (Result.Rows) select.execute(new EncodedValues())) {
+            boolean any = rows.next(row);
+            int length = any ? Buffer.intAt(cells.array(), 0) : -1;
+            String text = length < 0 ? null : new String(cells.array(), Integer.BYTES, length, StandardCharsets.UTF_8);
+            row.beginRow();
+            if (!any || rows.next(row)) {
+                throw PgException.unsupported("a set-returning function in a parameter of EXECUTE");
+            }
+            return text;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidewater.query.system;
+
+import com.google.common.collect.Iterables;
+import io.tidewater.base.Json;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.PrintedType;
+import io.tidewater.pgwire.TypeIdentity;
+import io.tidewater.pgwire.UserType;
+import io.tidewater.table.schema.TableSchema;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Describes PostgreSQL's own types, and those of the source database that some tables use. */
+public final class TypeRows {
+    static final long DEFAULT_COLLATION = 100;
+
+    private final Map<UserType, SqlType> userTypes = new LinkedHashMap<>();
+
+    TypeRows(List<TableSchema> tables) {
+        tables.stream()
+                .flatMap(table -> table.columns().stream())
+                .map(column -> SqlType.of(column.type()).scalar())
+                .forEach(type -> {
+                    if (type.identity() instanceof UserType user) {
+                        userTypes.putIfAbsent(user, type);
+                    }
+                });
+    }
+
+    /** A JSON object that maps the ids of the source's types to their names, and their names to their ids. */
+    public String directory() {
+        Map<String, Object> both = new TreeMap<>();
+        userTypes.values().stream()
+                .flatMap(type -> Stream.of(type, type.array()))
+                .forEach(type -> {
+                    both.put(Integer.toString(type.oid()), type.toString());
+                    both.put(type.toString(), type.oid());
+                });
+        return Json.text(both);
+    }
+
+    List<String> schemas() {
+        return userTypes.keySet().stream().map(UserType::schema).toList();
+    }
+
+    void addTypes(SystemRows out) {
+        for (SqlType type : Iterables.concat(SqlTypes.builtIn(), userTypes.values())) {
+            TypeIdentity identity = type.identity();
+            long schema = CatalogRows.schemaOid(identity instanceof UserType user ? user.schema() : "pg_catalog");
+            char category = category(type);
+            add(type, identity.typeName(), type.is(Kind.ENUM) ? "enum_" : identity.typeName(), out)
+                    .with("typnamespace", schema)
+                    .with("typarray", identity.arrayOid())
+                    .with("typcategory", category)
+                    .with("typtype", "ERP".indexOf(category) >= 0 ? Character.toLowerCase(category) : 'b');
+            if (identity.arrayOid() != 0) {
+                add(type.array(), "_" + identity.typeName(), "array_", out)
+                        .with("typnamespace", schema)
+                        .with("typelem", identity.oid())
+                        .with("typcategory", 'A');
+            }
+        }
+    }
+
+    void addLabels(SystemRows out) {
+        userTypes.values().forEach(type -> {
+            for (int i = 1; i <= type.labels().size(); i++) {
+                out.add()
+                        .with("oid", (long) type.oid() + 1 + i)
+                        .with("enumtypid", type.oid())
+                        .with("enumsortorder", i)
+                        .with("enumlabel", type.labels().get(i - 1));
+            }
+        });
+    }
+
+    private static SystemRows add(SqlType type, String name, String functionPrefix, SystemRows out) {
+        return out.add()
+                .with("oid", type.oid())
+                .with("typname", name)
+                .with("typlen", length(type))
+                .with("typinput", functionPrefix + "in")
+                .with("typoutput", functionPrefix + "out")
+                .with("typreceive", functionPrefix + "recv")
+                .with("typsend", functionPrefix + "send")
+                .with("typcollation", collation(type));
+    }
+
+    private static char category(SqlType type) {
+        Kind kind = type.kind();
+        if (type.identity().arrayOid() == 0 || type.identity() == PrintedType.RECORD) {
+            return 'P';
+        } else if (type.identity() instanceof PrintedType printed
+                && printed.bounds().isPresent()) {
+            return 'R';
+        }
+        return switch (kind) {
+            case ARRAY -> 'A';
+            case BOOL -> 'B';
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
+            case ENUM -> 'E';
+            case INTERVAL -> 'T';
+            default -> kind.isNumber() || kind.isObjectId() ? 'N' : kind.isString() ? 'S' : 'U';
+        };
+    }
+
+    static int length(SqlType type) {
+        return PgType.byOid(type.oid()).map(PgType::size).orElse(-1);
+    }
+
+    static long collation(SqlType type) {
+        return type.scalar().kind().isString() ? DEFAULT_COLLATION : 0;
+    }
+}
