@@ -50,8 +50,7 @@ final class IcebergValues {
 
     /**
      * The nearest default that a schema can have: its JSON has no NaN or infinity, and PyIceberg wants four-digit years.
-     * Where that is another value, a partition gives the true one, and this serves only PyIceberg's filters on columns
-     * that it does not return.
+     * Where that is another value, files are served with the true one written in.
      */
     static Value schemaDefault(ColumnType type, Value value) {
         if (!(value instanceof Value.OfLong(long number))) {

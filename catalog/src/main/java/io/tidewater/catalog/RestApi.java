@@ -167,7 +167,11 @@ final class RestApi {
                     "TableIsBeingCopied",
                     name + " is still being copied. Connect again later.");
         }
-        var pinned = new Pinned(state.version(), relation);
+        var pinned = new Pinned(
+                state.version(),
+                relation,
+                String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"))
+                        .startsWith("PyIceberg"));
         IcebergTable table = versions.table(pinned);
         String endpoint = (exchange instanceof HttpsExchange ? "https://" : "http://")
                 + exchange.getRequestHeaders().getFirst("Host");

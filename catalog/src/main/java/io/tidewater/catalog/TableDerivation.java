@@ -14,6 +14,7 @@ import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Extent;
@@ -27,6 +28,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -50,6 +53,10 @@ final class TableDerivation {
     private static final int DELETE_VECTOR_CACHE_BYTES = 1 << 20;
     private static final int PARALLEL_READS = 32;
 
+    /** PyIceberg 0.11 compares such a default, a Python object, with a filter's raw number or bytes. */
+    private static final Set<ColumnType.Kind> MISCOMPARED_IN_PYTHON =
+            Set.of(ColumnType.Kind.DATE, ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ, ColumnType.Kind.UUID);
+
     private record Part(DataFile file, Content content, Mask hidden) {}
 
     private final Environment environment;
@@ -57,9 +64,12 @@ final class TableDerivation {
     private final MirrorState state;
     private final TableState table;
     private final boolean feed;
+    private final boolean forPython;
     private final List<Column> columns;
 
-    TableDerivation(Environment environment, ObjectStore store, MirrorState state, Relation relation) {
+    TableDerivation(
+            Environment environment, ObjectStore store, MirrorState state, Relation relation, boolean forPython) {
+        this.forPython = forPython;
         this.environment = environment;
         this.store = store;
         this.state = state;
@@ -114,12 +124,7 @@ final class TableDerivation {
     private Part part(DataFile file, List<Column> resolved, Mask hidden) {
         boolean complete = IntStream.range(0, columns.size())
                 .allMatch(i -> file.has(columns.get(i))
-                        || resolved.get(i)
-                                .initialDefault()
-                                .equals(columns.get(i)
-                                        .initialDefault()
-                                        .map(value -> IcebergValues.schemaDefault(
-                                                columns.get(i).type(), value))));
+                        || isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault()));
         if (complete) {
             return new Part(file, new Content.Stored(new Extent(file.object(), file.offset(), file.length())), hidden);
         }
@@ -203,5 +208,12 @@ final class TableDerivation {
                 .append(row)
                 .finish();
         return new Part(file.unplaced(), new Content.Derived(file.bytes()), Mask.NONE);
+    }
+
+    private boolean isSuppliedBySchema(Column column, Optional<Value> missing) {
+        return missing.equals(column.initialDefault().map(value -> IcebergValues.schemaDefault(column.type(), value)))
+                && !(forPython
+                        && missing.isPresent()
+                        && MISCOMPARED_IN_PYTHON.contains(column.type().kind()));
     }
 }

@@ -29,9 +29,13 @@ final class Versions {
     /** So soon after a version expires, its name stops working. */
     private static final Duration RECHECK = Duration.ofSeconds(10);
 
-    /** One relation at one version. Its folder is also what a file ticket covers. */
-    record Pinned(long version, Relation relation) {
-        private static final Pattern FOLDER = Pattern.compile("v(\\d{1,18})/(table|feed)-(\\d{1,9})");
+    /**
+     * One relation at one version. Its folder is also what a file ticket covers.
+     *
+     * @param forPython whether the reader is PyIceberg, which needs more defaults written into its files
+     */
+    record Pinned(long version, Relation relation, boolean forPython) {
+        private static final Pattern FOLDER = Pattern.compile("v(\\d{1,18})/(table|feed)-(\\d{1,9})(-python)?");
 
         static Optional<Pinned> ofFolder(String folder) {
             Matcher parts = FOLDER.matcher(folder);
@@ -40,12 +44,18 @@ final class Versions {
                             Long.parseLong(parts.group(1)),
                             new Relation(
                                     Integer.parseInt(parts.group(3)),
-                                    parts.group(2).equals("feed"))))
+                                    parts.group(2).equals("feed")),
+                            parts.group(4) != null))
                     : Optional.empty();
         }
 
         String folder() {
-            return "v%d/%s-%d".formatted(version, relation.feed() ? "feed" : "table", relation.tableId());
+            return "v%d/%s-%d%s"
+                    .formatted(
+                            version,
+                            relation.feed() ? "feed" : "table",
+                            relation.tableId(),
+                            forPython ? "-python" : "");
         }
     }
 
@@ -87,7 +97,12 @@ final class Versions {
     IcebergTable table(Pinned pinned) {
         return tables.get(pinned, _ -> {
             try {
-                return new TableDerivation(context.environment(), store, at(pinned.version()), pinned.relation())
+                return new TableDerivation(
+                                context.environment(),
+                                store,
+                                at(pinned.version()),
+                                pinned.relation(),
+                                pinned.forPython())
                         .derive(context.config().id(), "s3://" + BUCKET + "/" + pinned.folder());
             } catch (MissingFileException _) {
                 throw expired(pinned.version());

@@ -9,12 +9,17 @@ import io.tidewater.testkit.corpus.ExpressionGenerator;
 import io.tidewater.testkit.corpus.Probe;
 import io.tidewater.testkit.corpus.Tpch;
 import io.tidewater.testkit.corpus.Verdicts;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** A PostgreSQL and its mirror, with changes pending, give the same answers over the wire. */
 class DialectIT {
@@ -45,24 +50,86 @@ class DialectIT {
 
     @Test
     void theShop() throws Exception {
-        mirror(Corpus::createShop, Corpus::changeShop, pair -> {
-            List<Probe> ordinary = Corpus.queries("ordinary");
-            List<Probe> approximate = Corpus.queries("approximate");
-            List<Probe> errors = Corpus.queries("errors");
-            List<Verdicts> mostlyAnswered = List.of(
-                    pair.compare("ordinary", ordinary, "UTC", 0),
-                    pair.compare("ordinary", ordinary, "America/New_York", 0),
-                    pair.compare("approximate", approximate, "UTC", 1e-12),
-                    pair.compare("generated", ExpressionGenerator.queries(SEED, EXPRESSIONS), "Europe/Berlin", 0),
-                    pair.compare("nested", ExpressionGenerator.nestedQueries(SEED, EXPRESSIONS / 3), "UTC", 0));
-            Verdicts corners = pair.compare("corners", Corpus.queries("corners"), "UTC", 0);
-            assertThat(pair.compare("errors", errors, "UTC", 0).failedAlike()).hasSameSizeAs(errors);
-            assertThat(corners.wrong()).isEmpty();
-            assertThat(mostlyAnswered).allSatisfy(verdicts -> {
+        mirror(
+                source -> {
+                    Corpus.createShop(source);
+                    Corpus.createService(source);
+                },
+                Corpus::changeShop,
+                pair -> {
+                    List<Probe> ordinary = Corpus.queries("ordinary");
+                    List<Probe> approximate = Corpus.queries("approximate");
+                    List<Probe> errors = Corpus.queries("errors");
+                    List<Verdicts> mostlyAnswered = List.of(
+                            pair.compare("ordinary", ordinary, "UTC", 0),
+                            pair.compare("ordinary", ordinary, "America/New_York", 0),
+                            pair.compare("approximate", approximate, "UTC", 1e-12),
+                            pair.compare(
+                                    "generated", ExpressionGenerator.queries(SEED, EXPRESSIONS), "Europe/Berlin", 0),
+                            pair.compare("nested", ExpressionGenerator.nestedQueries(SEED, EXPRESSIONS / 3), "UTC", 0));
+                    Verdicts corners = pair.compare("corners", Corpus.queries("corners"), "UTC", 0);
+                    assertThat(pair.compare("errors", errors, "UTC", 0).failedAlike())
+                            .hasSameSizeAs(errors);
+                    assertThat(corners.wrong()).isEmpty();
+                    assertThat(mostlyAnswered).allSatisfy(verdicts -> {
+                        assertThat(verdicts.wrong()).isEmpty();
+                        assertThat(verdicts.refused()).hasSizeLessThanOrEqualTo(verdicts.same() / 20);
+                    });
+                });
+    }
+
+    @Test
+    void theService() throws Exception {
+        mirror(Corpus::createService, source -> Corpus.execute(source, """
+            ALTER TYPE plan ADD VALUE 'team' BEFORE 'pro'; COMMIT;
+            UPDATE accounts SET plan = 'team' WHERE seats % 4 = 0"""), pair -> {
+            for (String name : List.of("tools", "analysts", "catalogs")) {
+                Verdicts verdicts = pair.compare(name, Corpus.queries(name), "Europe/London", 0);
                 assertThat(verdicts.wrong()).isEmpty();
-                assertThat(verdicts.refused()).hasSizeLessThanOrEqualTo(verdicts.same() / 20);
-            });
+                assertThat(verdicts.refused())
+                        .hasSizeLessThanOrEqualTo(name.equals("analysts") ? verdicts.same() / 4 : 0);
+            }
+            for (String copied : List.of(
+                    "(SELECT id, plan, mrr, settings FROM accounts ORDER BY id)",
+                    "(TABLE events ORDER BY id)",
+                    "(TABLE readings LIMIT 0)",
+                    "(SELECT severity, labels, spent, booked, days, mac, place, shift, flags, ARRAY[days] FROM tickets ORDER BY id)")) {
+                assertThat(binaryCopy(pair.live(), copied)).as(copied).isEqualTo(binaryCopy(pair.source(), copied));
+            }
+            for (Connection connection : List.of(pair.source(), pair.live())) {
+                Corpus.execute(
+                        connection,
+                        "PREPARE few(int, date) AS SELECT id, $2, $3::text FROM tickets WHERE id < $1 AND severity > $4 ORDER BY id");
+            }
+            Verdicts executed = pair.compare(
+                    "execute",
+                    Stream.of(
+                                    "few(9.6, '2024-01-31', NULL, 'low')",
+                                    "few(2 * (3 + 4), timestamp '2024-01-31 10:00', true, 'medium')",
+                                    "few(1)",
+                                    "few('1'::text, NULL, NULL, NULL)",
+                                    "few(1, NULL, NULL, 'none')",
+                                    "missing")
+                            .map(call -> Probe.of("EXECUTE " + call))
+                            .toList(),
+                    "UTC",
+                    0);
+            assertThat(executed.same()).isEqualTo(2);
+            assertThat(executed.failedAlike()).hasSize(4);
         });
+    }
+
+    private static byte[] binaryCopy(Connection connection, String query) throws SQLException {
+        var bytes = new ByteArrayOutputStream();
+        try {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY " + query + " TO STDOUT (FORMAT binary)", bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.tidewater.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -14,12 +16,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares translations, run by DuckDB, with a real PostgreSQL on the same rows. */
@@ -38,6 +42,7 @@ class DifferentialTest {
         postgres = server.connect("shop");
         Corpus.createShop(postgres);
         Corpus.changeShop(postgres);
+        Corpus.createService(postgres);
         mirror = new DuckDbMirror(postgres);
     }
 
@@ -56,6 +61,67 @@ class DifferentialTest {
         assertThat(verdicts.same()).isGreaterThanOrEqualTo(queries.size() * 95 / 100);
         assertThat(verdicts.failedAlike()).isEmpty();
         assertThat(verdicts.refused()).allMatch(refusal -> refusal.contains("0A000"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tools, UTC, 100", "tools, Europe/London, 100", "analysts, UTC, 80", "analysts, America/New_York, 80"})
+    void queriesOfToolsAndAnalystsGetTheSameAnswer(String name, String zone, int percentAnswered) throws SQLException {
+        List<Probe> queries = Corpus.queries(name);
+        Verdicts verdicts = compare(name, queries, zone, 0);
+
+        assertThat(verdicts.same()).isGreaterThanOrEqualTo(queries.size() * percentAnswered / 100);
+        assertThat(verdicts.refused()).allMatch(refusal -> refusal.contains("0A000"));
+    }
+
+    /** PostgreSQL's own answer depends on the order of the rows, so it is asked in many orders. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(x?)",
+                "avg(x?)",
+                "sum(x::real?)",
+                "stddev(x?)",
+                "var_pop(x::real?)",
+                "corr(x, y?)",
+                "regr_slope(y, x?)",
+                "regr_intercept(y, x?)"
+            })
+    void floatAggregatesLieAmongPostgresOwnAnswers(String aggregate) {
+        for (int rows : new int[] {3, 40, 490}) {
+            String from =
+                    " FROM (SELECT id, weight / 7 + 1000 AS x, id % 17 / 3.0::float8 AS y FROM orders ORDER BY id LIMIT "
+                            + rows + ") t";
+            String unordered = " FROM (SELECT * " + from + " UNION ALL SELECT 0, NULL, NULL) u";
+            var theirs = (Answer.Table) Answer.of(
+                    postgres,
+                    Probe.of("SELECT "
+                            + aggregate.replace(
+                                    "?",
+                                    " ORDER BY CASE WHEN n = 0 THEN y END, CASE WHEN n < 2 THEN x END, md5(id || '/' || n)")
+                            + from + ", generate_series(0, 300) n GROUP BY n"));
+            var ours = (Answer.Table)
+                    mirror.answer(Probe.of("SELECT " + aggregate.replace("?", "") + unordered), ZoneOffset.UTC);
+            DoubleSummaryStatistics range = theirs.rows().stream()
+                    .mapToDouble(row -> Double.parseDouble(row.getFirst()))
+                    .summaryStatistics();
+
+            assertThat(Double.parseDouble(ours.rows().getFirst().getFirst()))
+                    .as("%d rows", rows)
+                    .isBetween(range.getMin(), range.getMax());
+        }
+    }
+
+    @Test
+    void builtInTypesHavePostgresIdsAndNames() {
+        var types = (Answer.Table) Answer.of(
+                postgres, Probe.of("SELECT concat_ws(' ', oid, typarray, typname, oid::regtype) FROM pg_type"));
+
+        assertThat(types.rows())
+                .containsAll(SqlTypes.builtIn().stream()
+                        .map(SqlType::identity)
+                        .map(type -> List.of(
+                                "%d %d %s %s".formatted(type.oid(), type.arrayOid(), type.typeName(), type.sqlName())))
+                        .toList());
     }
 
     @Test

@@ -67,6 +67,7 @@ final class FromAnalyzer {
                         derived.alias());
             case Source.Function function -> function(function, outer.inner(before));
             case Source.Join join -> join(join, before);
+            case Source.Sampled sampled -> sampled(sampled);
             case Source.Renamed renamed -> aliased(item(renamed.join(), before), "", renamed.alias());
         };
     }
@@ -107,6 +108,21 @@ final class FromAnalyzer {
             }
             case Relation.Table table -> scan(table, source);
         };
+    }
+
+    private Input sampled(Source.Sampled source) {
+        Input all = table(source.table());
+        Expr percent = Coercion.require(
+                functions,
+                analysis.expressions(Scope.TOP).perRow(source.percent(), "TABLESAMPLE"),
+                SqlType.FLOAT8,
+                "TABLESAMPLE");
+        Expr chosen = functions.inline("""
+        random() * 100 < CASE WHEN $1 BETWEEN 0 AND 100 THEN $1
+            ELSE "#fail"('2202H', 'sample percentage must be between 0 and 100')::float8 END""", List.of(Choices.once(percent)));
+        return Rows.of(all.plan(), List.of(chosen), all.names().columns())
+                .asInput(functions)
+                .named(all.names().tables().getFirst().name(), List.of());
     }
 
     private Input scan(Relation.Table table, Source.Table source) {

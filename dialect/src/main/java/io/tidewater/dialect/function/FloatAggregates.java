@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
  */
 final class FloatAggregates {
     /** A group of up to so many rows in no given order is taken in ascending order, in bounded memory. */
-    private static final int SMALL_GROUP = 100;
+    private static final int SMALL_GROUP = 1000;
 
     private static final int MAX_FRAME_OFFSET = 1000;
     private static final int MAX_COLLECTED = 10_000_000;
@@ -28,7 +28,10 @@ final class FloatAggregates {
         table.aggregate("sum(T)").over("float4 float8").by(FloatAggregates::sum);
         table.aggregate("avg(T)").over("float4 float8").by(site -> {
             Expr value = site.cast(site.at(0), SqlType.FLOAT8);
-            return site.inline("($1 + 0) / $2", site.gather("sum", value), site.gather("count", value));
+            // PostgreSQL also sums the squares, and fails if those overflow.
+            return site.inline("""
+    CASE WHEN $3 & 5 <> 4 OR $2 = 1 THEN ($1 + 0) / $2
+        WHEN "#fail"('0A000', 'avg of floats beyond 1e140 is not supported' || left($3::text, 0)) = '' THEN $1 END""", site.gather("sum", value), site.gather("count", value), traits(site, value));
         });
         for (String names : List.of("var_samp variance", "var_pop", "stddev_samp stddev", "stddev_pop")) {
             table.aggregate(names + "(T)")
@@ -45,7 +48,8 @@ final class FloatAggregates {
         table.scalar("#finite(T) bool").over("float4 float8").sql("isfinite($0)");
         table.scalar("#traits(T) int4")
                 .over("float4 float8")
-                .sql("CASE WHEN NOT isfinite($0) THEN 3 WHEN NOT signbit($0) THEN 2 WHEN $0 <= 0 THEN 0 END");
+                .sql(
+                        "CASE WHEN NOT isfinite($0) THEN 3 WHEN abs($0) > 1e140 THEN 6 WHEN NOT signbit($0) THEN 2 WHEN $0 <= 0 THEN 0 END");
         table.scalar("#added_in_turn(E[]) E").sql("list_reduce($0, lambda a, b: a + b)");
         // The engine multiplies a constant by the number of rows, which rounds only once.
         table.scalar("#in_each_row(E) E").sql("CASE WHEN random() >= 0 THEN $0 END");
@@ -72,15 +76,20 @@ final class FloatAggregates {
         Expr value = site.at(0);
         boolean inTurn = hasGivenOrder(site)
                 || (value.type().is(Kind.FLOAT4) && site.clauses().window() == null);
-        Site all = site.under(site.clauses().plain());
+
         Expr sum = inTurn
                 ? site.call("#added_in_turn", collected(complete(site), value))
                 : AggregateFunctions.total(
                         site, value.isKnownEarly() ? site.call("#in_each_row", value) : value, value.type());
-        // Bit 1 is for a value that is not finite, and bit 2 for one without a minus.
+
         return site.inline("""
-            CASE WHEN $1 = 0 AND $2 = 0 THEN - abs($1) WHEN $2 = 3 OR "#finite"($1) THEN $1
-                WHEN "#fail"('22003', 'value out of range: overflow' || left($1::text, 0)) = '' THEN $1 END""", sum, all.aggregate("bit_or", SqlType.INT4, site.call("#traits", value)));
+            CASE WHEN $1 = 0 AND $2 = 0 THEN - abs($1) WHEN $2 & 1 = 1 OR "#finite"($1) THEN $1
+                WHEN "#fail"('22003', 'value out of range: overflow' || left($1::text, 0)) = '' THEN $1 END""", sum, traits(site, value));
+    }
+
+    /** Whether any value is not finite (1), is without a minus (2), or is huge (4). */
+    private static Expr traits(Site site, Expr value) {
+        return site.under(site.clauses().plain()).aggregate("bit_or", SqlType.INT4, site.call("#traits", value));
     }
 
     private static Expr statistic(Site call, String name) {

@@ -1,7 +1,6 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.plan.Call;
-import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -9,12 +8,15 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.NumberFormat;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Transcendentals;
+import io.tidewater.pgwire.PgException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Operators and functions on numerics. None passes through a double. */
 final class NumericFunctions {
@@ -68,19 +70,25 @@ final class NumericFunctions {
         table.scalar("width_bucket(E, E[])")
                 .by(site -> Core.ifPresent(
                         site.at(0),
-                        site.inline(
-                                "cardinality(array_remove($1, false))",
+                        site.call(
+                                "#bucket",
                                 Expr.Each.of(
                                         site.at(1),
-                                        bound -> Comparisons.compare(
-                                                site.functions(),
-                                                Comparison.AT_MOST,
-                                                bound,
-                                                Choices.once(site.at(0)))))));
+                                        bound -> site.inline("($1 <= $2)::text", bound, Choices.once(site.at(0)))))));
+        table.scalar("#bucket(text[]) int4").java((List<@Nullable String> reached) -> {
+            List<@Nullable String> sorted =
+                    reached.stream().dropWhile("true"::equals).toList();
+            if (!sorted.stream().allMatch("false"::equals)) {
+                throw PgException.unsupported("width_bucket with thresholds that are null or out of order");
+            }
+            return reached.size() - sorted.size();
+        });
         table.scalar("#whole_part(numeric, numeric)").as("div($1, $2)");
         table.scalar("#whole_part(float8, float8)").as("trunc($1 / $2)");
         table.scalar("to_char(numeric, text) text")
                 .java((Number a, String pattern) -> NumberFormat.format(Numerics.finite(a), pattern));
+        table.scalar("to_number(text, text) numeric")
+                .java((String text, String pattern) -> NumberFormat.read(text, pattern));
         table.scalar("to_char(T, text)").over("int4 int8").as("to_char($1::numeric, $2)");
         table.scalar("to_char(float8, text) text").java((Double a, String pattern) -> NumberFormat.format(a, pattern));
         buildingBlocks(table);

@@ -75,8 +75,15 @@ final class TimeFunctions {
         table.scalar("to_char(interval, text) text")
                 .java((Interval span, String pattern) -> TimeFormat.of(pattern).format(span));
         table.scalar("#read_by_pattern(text, text) timestamp")
-                .java((String text, String pattern) -> TimeReader.read(text, pattern));
-        table.scalar("to_timestamp(text, text)").as("\"#read_by_pattern\"($1, $2)::timestamptz");
+                .java((String text, String pattern) -> TimeReader.local(text, pattern));
+        table.scalar("#read_by_pattern(text, text, text) timestamptz")
+                .java((String text, String pattern, String zone) -> TimeReader.instant(text, pattern, zone));
+        table.scalar("to_timestamp(text, text)")
+                .by(site -> site.call(
+                        "#read_by_pattern",
+                        site.at(0),
+                        site.at(1),
+                        site.functions().zone()));
         table.scalar("to_date(text, text)").as("\"#read_by_pattern\"($1, $2)::date");
     }
 }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class ExpressionWriter {
 
     private final PlanWriter plans;
     private final Map<Expr, Integer> parameters = new LinkedHashMap<>();
+    private final Lookalikes lookalikes = new Lookalikes();
+    private boolean inConstant;
     private int conditionalDepth;
     private boolean sawVolatile;
 
@@ -47,6 +50,16 @@ final class ExpressionWriter {
     }
 
     String write(Expr expression) {
+        if (inConstant || !Lookalikes.mayBeOne(expression)) {
+            return plain(expression);
+        }
+        inConstant = true;
+        String sql = plain(expression);
+        inConstant = false;
+        return lookalikes.keptApart(expression, sql);
+    }
+
+    private String plain(Expr expression) {
         // Under a condition, computing early could raise an error that no row would have met.
         boolean early = expression.isKnownEarly() && conditionalDepth == 0 && Carriers.canCarry(expression.type());
         String sql = switch (expression) {
@@ -69,9 +82,21 @@ final class ExpressionWriter {
         return expressions.stream().map(this::write).collect(Collectors.joining(separator));
     }
 
+    private String keys(List<Expr> values) {
+        return values.stream().map(this::key).collect(Collectors.joining(", "));
+    }
+
+    private String key(Expr value) {
+        return Lookalikes.asKey(value, write(value));
+    }
+
     String order(List<SortKey> keys) {
+        return order(keys, this::key);
+    }
+
+    private static String order(List<SortKey> keys, Function<Expr, String> writer) {
         return keys.stream()
-                .map(key -> write(key.value())
+                .map(key -> writer.apply(key.value())
                         + (key.descending() ? " DESC" : "")
                         + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
                 .collect(Collectors.joining(", "));
@@ -131,7 +156,9 @@ final class ExpressionWriter {
         Aggregate.Clauses clauses = aggregate.clauses();
         var sql = new StringBuilder(aggregate.function()).append(clauses.distinct() ? "(DISTINCT " : "(");
         sql.append(list(aggregate.arguments(), ", "));
-        sql.append(PlanWriter.clause(" ORDER BY ", order(clauses.order()))).append(')');
+        sql.append(PlanWriter.clause(
+                        " ORDER BY ", order(clauses.order(), clauses.distinct() ? this::write : this::key)))
+                .append(')');
         if (!clauses.filter().equals(Core.TRUE)) {
             sql.append(" FILTER (WHERE ").append(write(clauses.filter())).append(')');
         }
@@ -141,7 +168,7 @@ final class ExpressionWriter {
                     .replace("?", "%s")
                     .formatted(window.offsets().stream().map(this::write).toArray());
             sql.append(" OVER (")
-                    .append(PlanWriter.clause("PARTITION BY ", list(window.partition(), ", ")))
+                    .append(PlanWriter.clause("PARTITION BY ", keys(window.partition())))
                     .append(PlanWriter.clause(" ORDER BY ", order(window.order())))
                     .append(PlanWriter.clause(" ", frame))
                     .append(')');

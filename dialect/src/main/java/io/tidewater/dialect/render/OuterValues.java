@@ -2,8 +2,6 @@ package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.dialect.type.Kind;
-import io.tidewater.dialect.type.SqlType;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,8 +11,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps apart, in correlated subqueries, values that are equal without being the same: -0 and 0, or a month and 30 days.
- * The engine runs a subquery once for each distinct outer value, so the text of such a value is passed in beside it.
+ * Keeps {@link Lookalikes} apart in correlated subqueries. The engine runs one once for each distinct outer value, so
+ * the text of such a value is passed in beside it.
  */
 final class OuterValues {
     private final Map<Slot, String> spelled = new HashMap<>();
@@ -36,7 +34,7 @@ final class OuterValues {
     }
 
     String read(Slot slot, String name) {
-        if (innermost == null || !hasLookalikes(slot.type())) {
+        if (innermost == null || !Lookalikes.existIn(slot.type())) {
             return name;
         }
         if (innerSlots.isEmpty()) {
@@ -56,11 +54,5 @@ final class OuterValues {
                 .map(slot -> "CAST(%1$s AS VARCHAR) AS %1$s_text".formatted(spelled.get(slot)))
                 .collect(Collectors.joining(", "));
         return texts.isEmpty() ? item : "(SELECT *, " + texts + " FROM " + item + ")";
-    }
-
-    private static boolean hasLookalikes(SqlType type) {
-        return type.kind().isFloat()
-                || type.is(Kind.INTERVAL)
-                || type.members().stream().anyMatch(member -> hasLookalikes(member.type()));
     }
 }

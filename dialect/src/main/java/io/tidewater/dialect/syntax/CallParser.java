@@ -30,6 +30,7 @@ final class CallParser {
             case "position" -> parser.inParentheses(() -> position(offset));
             case "substring" -> parser.inParentheses(() -> substring(offset));
             case "overlay" -> parser.inParentheses(() -> overlay(offset));
+            case "normalize" -> throw in().unsupported("NORMALIZE");
             case "trim" -> parser.inParentheses(() -> trim(offset));
             default -> ordinary(name, offset);
         };

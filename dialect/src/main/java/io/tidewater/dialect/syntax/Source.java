@@ -16,6 +16,9 @@ public sealed interface Source {
 
     record Function(Node call, boolean ordinality, @Nullable Alias alias) implements Source {}
 
+    /** {@code TABLESAMPLE}, which keeps each row by a chance in percent. */
+    record Sampled(Table table, Node percent) implements Source {}
+
     /** A join in parentheses, whose tables an alias hides. */
     record Renamed(Source join, Alias alias) implements Source {}
 

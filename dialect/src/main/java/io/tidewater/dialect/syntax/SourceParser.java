@@ -115,10 +115,17 @@ final class SourceParser {
             throw in().unsupported("a database name before a table's");
         }
         var table = new Source.Table(schema, name, alias(), offset);
-        if (in().peekKeyword("tablesample")) {
-            throw in().unsupported("TABLESAMPLE");
+        if (!in().acceptKeyword("tablesample")) {
+            return table;
         }
-        return table;
+        if (!in().acceptKeyword("bernoulli") && !in().acceptKeyword("system")) {
+            throw in().unsupported("this method of TABLESAMPLE");
+        }
+        Node percent = parser.inParentheses(parser::expression);
+        if (in().peekKeyword("repeatable")) {
+            throw in().unsupported("TABLESAMPLE with REPEATABLE");
+        }
+        return new Source.Sampled(table, percent);
     }
 
     private Source.@Nullable Alias alias() {

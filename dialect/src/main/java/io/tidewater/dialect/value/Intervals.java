@@ -10,7 +10,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Arithmetic on intervals. Overflow throws ArithmeticException. */
 public final class Intervals {
-    static final int DAYS_PER_MONTH = 30;
+    public static final int DAYS_PER_MONTH = 30;
     private static final int SECONDS_PER_DAY = 86_400;
 
     private Intervals() {}

@@ -11,8 +11,12 @@ import java.util.regex.Pattern;
 
 /** The patterns of {@code to_char} for numbers that are made of digits, separators and plain text around them. */
 public final class NumberFormat {
-    private static final Pattern SHAPE = Pattern.compile(
-            "(?<fill>FM)?(?<before>[$£€ (]*)(?<sign>S)?(?<whole>[09][09,G]*)?(?:(?<point>[.D])(?<fraction>[09]*))?(?<after>[%$£€ )]*)");
+    private static final String PLAIN_TEXT = "(?:[%$£€ ()]|\"[^\"\\\\]*\")*";
+    private static final Pattern SHAPE =
+            Pattern.compile("(?i)(?<fill>FM)?(?<before>" + PLAIN_TEXT + ")(?<sign>S)?(?<whole>[09][09,G]*)"
+                    + "(?:(?<point>[.D])(?<fraction>[09]*))?(?<trailingSign>MI|PR|S)?(?<after>" + PLAIN_TEXT + ")");
+
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(\\d[\\d,]*)(?:\\.(\\d+))?");
 
     private NumberFormat() {}
 
@@ -20,7 +24,7 @@ public final class NumberFormat {
 
     /** PostgreSQL rounds a double's exact binary value, and shows no more digits than a double has. */
     public static String format(double value, String pattern) {
-        int places = CharMatcher.anyOf("09").countIn(pattern.replaceFirst("^[^.Dd]*", ""));
+        int places = fraction(shape(pattern)).length();
         if (!Double.isFinite(value) || Math.abs(value) + 1 >= Math.pow(10, DOUBLE_DIGITS - places)) {
             throw PgException.unsupported("to_char of a double with more than " + DOUBLE_DIGITS + " digits");
         }
@@ -33,13 +37,10 @@ public final class NumberFormat {
     }
 
     private static String format(BigDecimal value, boolean negative, String pattern) {
-        Matcher shape = SHAPE.matcher(Ascii.toUpperCase(pattern));
-        if (!shape.matches() || shape.group("whole") == null) {
-            throw PgException.unsupported("the number pattern \"" + pattern + "\"");
-        }
+        Matcher shape = shape(pattern);
         boolean trim = shape.group("fill") != null;
-        String wholePattern = shape.group("whole").replace('G', ',');
-        String fractionPattern = Objects.requireNonNullElse(shape.group("fraction"), "");
+        String wholePattern = Ascii.toUpperCase(shape.group("whole")).replace('G', ',');
+        String fractionPattern = fraction(shape);
         BigDecimal rounded = value.setScale(fractionPattern.length(), RoundingMode.HALF_UP);
         String digits = rounded.abs().toPlainString();
         int point = fractionPattern.isEmpty() ? digits.length() : digits.indexOf('.');
@@ -54,13 +55,57 @@ public final class NumberFormat {
             fraction = fraction.substring(0, fraction.length() - 1);
         }
         String body = fill(wholePattern, whole.equals("0") && !fraction.isEmpty() ? "" : whole);
-        String sign = negative || rounded.signum() < 0 ? "-" : shape.group("sign") != null ? "+" : trim ? "" : " ";
+        boolean minus = negative || rounded.signum() < 0;
+        String blank = trim ? "" : " ";
+        String trailing = Ascii.toUpperCase(Objects.requireNonNullElse(shape.group("trailingSign"), ""));
+        String sign = switch (trailing) {
+            case "" -> minus ? "-" : shape.group("sign") != null ? "+" : blank;
+            case "PR" -> minus ? "<" : blank;
+            default -> "";
+        };
+        String closing = switch (trailing) {
+            case "MI" -> minus ? "-" : blank;
+            case "PR" -> minus ? ">" : blank;
+            case "S" -> minus ? "-" : "+";
+            default -> "";
+        };
         String padding = trim ? "" : " ".repeat(wholePattern.length() - body.length());
         String tail = fractionPattern.isEmpty() ? "" : "." + fraction;
         if (shape.group("point") != null && fractionPattern.isEmpty()) {
             throw PgException.unsupported("a number pattern that ends in its point");
         }
-        return shape.group("before") + padding + sign + body + tail + shape.group("after");
+        return (shape.group("before") + padding + sign + body + tail + closing + shape.group("after"))
+                .replace("\"", "");
+    }
+
+    /** {@code to_number}, for plain numbers that fit their pattern. PostgreSQL drops digits of others in ways of its own. */
+    public static BigDecimal read(String text, String pattern) {
+        Matcher shape = shape(pattern);
+        String whole = Ascii.toUpperCase(shape.group("whole")).replace('G', ',').replace('0', '9');
+        Matcher number = PLAIN_NUMBER.matcher(text);
+        boolean fits = number.matches()
+                && shape.group("before").isEmpty()
+                && shape.group("trailingSign") == null
+                && Objects.requireNonNullElse(number.group(2), "").length()
+                        <= fraction(shape).length()
+                && (whole.replace(",", "").endsWith(number.group(1).replaceAll("\\d", "9"))
+                        || whole.equals(number.group(1).replaceAll("\\d", "9")));
+        if (!fits) {
+            throw PgException.unsupported("reading \"" + text + "\" by the number pattern \"" + pattern + "\"");
+        }
+        return new BigDecimal(text.replace(",", ""));
+    }
+
+    private static Matcher shape(String pattern) {
+        Matcher shape = SHAPE.matcher(pattern);
+        if (!shape.matches() || (shape.group("sign") != null && shape.group("trailingSign") != null)) {
+            throw PgException.unsupported("the number pattern \"" + pattern + "\"");
+        }
+        return shape;
+    }
+
+    private static String fraction(Matcher shape) {
+        return Objects.requireNonNullElse(shape.group("fraction"), "");
     }
 
     /** The digits in the pattern's places, from the first that is significant or that the pattern shows as 0. */

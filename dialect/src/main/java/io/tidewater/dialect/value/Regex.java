@@ -6,6 +6,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -35,11 +36,14 @@ public final class Regex {
             throw PgException.unsupported("the regular expression options \"" + flags + "\"");
         }
         boolean embedded = source.startsWith("(?i)");
-        int cases = embedded || flags.contains("i") ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0;
-        syntax = new RegexSyntax(source.substring(embedded ? 4 : 0), flags.contains("n") || flags.contains("m"));
+
+        syntax = new RegexSyntax(
+                source.substring(embedded ? 4 : 0),
+                flags.contains("n") || flags.contains("m"),
+                embedded || flags.contains("i"));
         global = flags.contains("g");
         try {
-            pattern = Pattern.compile(syntax.java(), Pattern.DOTALL | cases);
+            pattern = Pattern.compile(syntax.java(), Pattern.DOTALL);
         } catch (PatternSyntaxException e) {
             throw RegexSyntax.invalid(e.getDescription());
         }
@@ -66,8 +70,16 @@ public final class Regex {
                 .toList();
     }
 
-    public @Nullable String firstMatch(String text) {
-        return matches(text, false).stream().findFirst().map(MatchResult::group).orElse(null);
+    /** The n-th match from the character at {@code start}, both counted from 1. */
+    public Optional<MatchResult> match(String text, long start, long n) {
+        if (start < 1 || n < 1) {
+            throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "a position or count must be at least 1");
+        }
+        return start - 1 > text.codePointCount(0, text.length())
+                ? Optional.empty()
+                : matches(text, text.offsetByCodePoints(0, (int) start - 1), n > 1).stream()
+                        .skip(n - 1)
+                        .findFirst();
     }
 
     public int count(String text) {
@@ -125,6 +137,10 @@ public final class Regex {
     }
 
     private List<MatchResult> matches(String text, boolean all) {
+        return matches(text, 0, all);
+    }
+
+    private List<MatchResult> matches(String text, int start, boolean all) {
         if (syntax.hasUnclearExtent()) {
             throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy");
         }
@@ -133,7 +149,7 @@ public final class Regex {
             Matcher matcher = pattern.matcher(new Metered(text))
                     .useTransparentBounds(true)
                     .useAnchoringBounds(false);
-            int from = 0;
+            int from = start;
             while (from <= text.length() && (all || matches.isEmpty()) && matcher.find(from)) {
                 MatchResult match = longest(matcher, text.length());
                 matches.add(match);

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites a PostgreSQL regular expression in Java's syntax, and notes what decides the extent of its matches. */
@@ -22,6 +24,7 @@ final class RegexSyntax {
 
     private final String source;
     private final boolean newlines;
+    private final boolean anyCase;
     private final StringBuilder java = new StringBuilder();
     private int at;
     private int greedy;
@@ -29,7 +32,8 @@ final class RegexSyntax {
     private boolean alternatives;
 
     /** @param newlines whether anchors match at line breaks, and wildcards do not cross them */
-    RegexSyntax(String source, boolean newlines) {
+    RegexSyntax(String source, boolean newlines, boolean anyCase) {
+        this.anyCase = anyCase;
         this.source = source;
         this.newlines = newlines;
         while (at < source.length()) {
@@ -97,7 +101,7 @@ final class RegexSyntax {
                         case '^' -> newlines ? "(?<![^\\n])" : "^";
                         case '.' -> newlines ? "[^\\n]" : ".";
                         case '|', ')' -> Character.toString(c);
-                        default -> literal(c);
+                        default -> characters(c, c);
                     });
         }
     }
@@ -110,20 +114,52 @@ final class RegexSyntax {
         for (int first = at; at == first || !source.startsWith("]", at); ) {
             MatchResult named = accept(NAMED_CLASS);
             if (named != null) {
-                set.append(namedClass(named.group(1)));
+                set.append(namedClass(anyCase && named.group(1).matches("upper|lower") ? "alpha" : named.group(1)));
             } else if (source.startsWith("[.", at) || source.startsWith("[=", at) || source.startsWith("[:", at)) {
                 throw PgException.unsupported("this bracket expression in a regular expression");
             } else {
-                boolean between = at > first;
                 int c = read();
                 set.append(
-                        c == '\\'
-                                ? escape(true)
-                                : c == '-' && between && !source.startsWith("]", at) ? "-" : literal(c));
+                        c == '\\' && Character.isLetterOrDigit(peek()) ? escape(true) : range(c == '\\' ? read() : c));
             }
         }
         at++;
         return set + "]";
+    }
+
+    /** One character of a bracket expression, or the range that it begins. */
+    private String range(int first) {
+        if (peek() != '-' || source.startsWith("-]", at)) {
+            return characters(first, first);
+        }
+        at++;
+        int last = read();
+        if (last == '\\' || last == '[') {
+            throw PgException.unsupported("a range that ends in an escape or a bracket");
+        }
+        if (last < first || (peek() == '-' && !source.startsWith("-]", at))) {
+            throw invalid("invalid character range");
+        }
+        return characters(first, last);
+    }
+
+    /** Java's own way to ignore case would also let i match the Turkish dotless one, and σ match ς. */
+    private String characters(int first, int last) {
+        if (first == last) {
+            int lower = Character.toLowerCase(first);
+            int upper = Character.toUpperCase(first);
+            return anyCase && lower != upper ? "[" + literal(lower) + literal(upper) + "]" : literal(first);
+        }
+        String otherCases = IntStream.rangeClosed(first, anyCase ? last : -1)
+                .flatMap(c -> IntStream.of(Character.toLowerCase(c), Character.toUpperCase(c)))
+                .filter(c -> c < first || c > last)
+                .mapToObj(RegexSyntax::literal)
+                .collect(Collectors.joining());
+        return literal(first) + "-" + literal(last) + otherCases;
+    }
+
+    private int peek() {
+        return at < source.length() ? source.codePointAt(at) : 0;
     }
 
     private static String namedClass(String name) {
@@ -146,7 +182,7 @@ final class RegexSyntax {
     private String escape(boolean inBracket) {
         int c = read();
         if (!Character.isLetterOrDigit(c) || c > Ascii.MAX) {
-            return literal(c);
+            return characters(c, c);
         }
         if (inBracket && "dDsSwWafnrt".indexOf(c) < 0) {
             throw PgException.unsupported("\\" + Character.toString(c) + " in a bracket expression");
@@ -164,7 +200,8 @@ final class RegexSyntax {
             case 'Z' -> "\\z";
             case 'b' -> literal('\b');
             case 'B' -> literal('\\');
-            case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> "(?:\\" + Character.toString(c) + ")";
+            case '1', '2', '3', '4', '5', '6', '7', '8', '9' ->
+                (anyCase ? "(?iu:\\" : "(?:\\") + Character.toString(c) + ")";
             default -> throw PgException.unsupported("\\" + Character.toString(c) + " in a regular expression");
         };
     }

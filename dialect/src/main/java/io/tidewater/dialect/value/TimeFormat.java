@@ -89,8 +89,12 @@ public record TimeFormat(List<Part> parts) {
     }
 
     public @Nullable String format(Interval value) {
-        if (value.months() < 0 || value.days() < 0 || value.micros() < 0) {
-            throw PgException.unsupported("to_char of a negative interval");
+        boolean negative = value.months() < 0 || value.days() < 0 || value.micros() < 0;
+        if (negative
+                && !parts.stream()
+                        .allMatch(part ->
+                                !part.isCode || (part.code().matches("DD|HH24|MI|SS") && part.suffix.isEmpty()))) {
+            throw PgException.unsupported("this pattern in to_char of a negative interval");
         }
         return parts.isEmpty()
                 ? null
@@ -98,7 +102,7 @@ public record TimeFormat(List<Part> parts) {
                     case "YYYY" -> number(part, value.months() / 12, 4);
                     case "YY" -> number(part, value.months() / 12 % 100, 2);
                     case "MM" -> number(part, value.months() % 12, 2);
-                    case "DD" -> number(part, value.days(), 2);
+                    case "DD" -> value.days() < 0 ? Integer.toString(value.days()) : number(part, value.days(), 2);
                     default ->
                         Optional.ofNullable(clock(part, value.micros()))
                                 .orElseThrow(() -> PgException.unsupported(part.text + " in to_char of an interval"));
@@ -192,7 +196,7 @@ public record TimeFormat(List<Part> parts) {
     }
 
     private static String pad(long value, int width) {
-        return Strings.padStart(Long.toString(value), width, '0');
+        return (value < 0 ? "-" : "") + Strings.padStart(Long.toString(Math.abs(value)), width, '0');
     }
 
     private static String word(Part part, String upperCase, int width) {

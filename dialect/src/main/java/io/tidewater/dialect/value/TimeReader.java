@@ -16,6 +16,7 @@ import java.util.Map;
  */
 public final class TimeReader {
     private static final int LAST_SHORT_YEAR = 69;
+    private static final int MAX_OFFSET_HOURS = 15;
 
     private final String text;
     private final Map<String, Integer> fields = new HashMap<>();
@@ -26,13 +27,28 @@ public final class TimeReader {
     }
 
     /** The wall-clock time that the text gives. */
-    public static long read(String text, String pattern) {
+    public static long local(String text, String pattern) {
+        return read(text, pattern).result();
+    }
+
+    /** The instant that the text gives, at its own offset or else in the zone. */
+    public static long instant(String text, String pattern, String zone) {
+        TimeReader reader = read(text, pattern);
+        if (!reader.fields.containsKey("TZH")) {
+            reader.require(!reader.fields.containsKey("TZM"));
+            return Timestamps.toInstant(reader.result(), zone);
+        }
+        return reader.result()
+                - reader.get("sign") * (reader.get("TZH") * Timestamps.HOUR + reader.get("TZM") * Timestamps.MINUTE);
+    }
+
+    private static TimeReader read(String text, String pattern) {
         var reader = new TimeReader(text);
         List<TimeFormat.Part> parts = TimeFormat.of(pattern).parts();
         for (int i = 0; i < parts.size() && reader.at < text.length(); i++) {
             reader.read(parts.get(i), i + 1 < parts.size() && parts.get(i + 1).isCode());
         }
-        return reader.result();
+        return reader;
     }
 
     private void read(TimeFormat.Part part, boolean codeFollows) {
@@ -71,6 +87,15 @@ public final class TimeReader {
                                 + choice(Arrays.stream(Month.values())
                                         .map(Month::name)
                                         .toList()));
+            case "TZH" -> {
+                set("sign", choice(List.of("+", "-")) == 0 ? 1 : -1);
+                set("TZH", Integer.parseInt(digits(2, fixed)));
+                require(get("TZH") <= MAX_OFFSET_HOURS);
+            }
+            case "TZM" -> {
+                set("TZM", Integer.parseInt(digits(2, fixed)));
+                require(get("TZM") < 60);
+            }
             case "AM", "PM" -> set("PM", choice(List.of("AM", "PM")));
             default -> throw PgException.unsupported(part.text() + " in to_timestamp or to_date");
         }

@@ -64,7 +64,7 @@ public final class ValueText {
     public static List<String> labels(SqlType type) {
         if (type.labels().isEmpty()) {
             throw PgException.unsupported("using the enum " + type + ", whose labels the mirror does not know,")
-                    .withHint("Run `tidewater postgres install`, and restart capture.");
+                    .withHint("An upgraded capture node mirrors them when it starts.");
         }
         return type.labels();
     }

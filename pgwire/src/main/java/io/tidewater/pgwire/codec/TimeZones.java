@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -42,6 +43,11 @@ public final class TimeZones {
     public static Optional<ZoneId> find(String name) {
         Integer minutes = ABBREVIATIONS.get(name);
         return minutes != null ? Optional.of(ZoneOffset.ofTotalSeconds(minutes * 60)) : regionOrOffset(name);
+    }
+
+    /** The release of the time zone database that every answer follows, such as {@code 2026a}. It comes with the JDK. */
+    public static String release() {
+        return ZoneRulesProvider.getVersions("UTC").lastKey();
     }
 
     /** The zone of a value that {@link #settingName} returned. */

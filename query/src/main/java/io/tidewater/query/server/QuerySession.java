@@ -6,6 +6,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.Values;
+import io.tidewater.pgwire.codec.TimeZones;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
@@ -111,6 +112,9 @@ final class QuerySession implements Session {
 
     @Override
     public @Nullable String show(String name) {
+        if (name.equalsIgnoreCase("tidewater.timezone_release")) {
+            return TimeZones.release();
+        }
         return name.equalsIgnoreCase(Reads.POSITION) ? reads.lastPosition() : null;
     }
 

@@ -61,6 +61,7 @@ public final class CatalogRows {
             case "pg_class" -> entries().forEach(entry -> addClass(entry, out));
             case "pg_attribute" -> entries().forEach(entry -> addAttributes(entry, out));
             case "pg_type" -> types().addTypes(out);
+            case "pg_range" -> TypeRows.addRanges(out);
             case "pg_enum" -> types().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
             case "pg_constraint" -> keyed().forEach(keyed -> addConstraint(keyed, out));

@@ -68,6 +68,20 @@ public final class TypeRows {
         }
     }
 
+    static void addRanges(SystemRows out) {
+        for (PrintedType range : PrintedType.values()) {
+            range.bounds()
+                    .ifPresent(bounds -> out.add()
+                            .with("rngtypid", range.oid())
+                            .with("rngsubtype", bounds.oid())
+                            .with(
+                                    "rngmultitypid",
+                                    PrintedType.valueOf(range.name().replace("RANGE", "MULTIRANGE"))
+                                            .oid())
+                            .with("rngcollation", 0));
+        }
+    }
+
     void addLabels(SystemRows out) {
         userTypes.values().forEach(type -> {
             for (int i = 1; i <= type.labels().size(); i++) {
@@ -99,6 +113,8 @@ public final class TypeRows {
         } else if (type.identity() instanceof PrintedType printed
                 && printed.bounds().isPresent()) {
             return 'R';
+        } else if (type.identity() == PrintedType.INET || type.identity() == PrintedType.CIDR) {
+            return 'I';
         }
         return switch (kind) {
             case ARRAY -> 'A';
@@ -106,7 +122,10 @@ public final class TypeRows {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
             case ENUM -> 'E';
             case INTERVAL -> 'T';
-            default -> kind.isNumber() || kind.isObjectId() ? 'N' : kind.isString() ? 'S' : 'U';
+            default ->
+                kind.isNumber() || type.identity() == PrintedType.MONEY || kind.isObjectId()
+                        ? 'N'
+                        : kind.isString() ? 'S' : 'U';
         };
     }
 

@@ -115,6 +115,11 @@ CREATE VIEW pg_catalog.pg_indexes AS
     SELECT schema_name AS schemaname, table_name AS tablename, key_name AS indexname, NULL::name AS tablespace,
         index_definition AS indexdef
     FROM pg_catalog.tidewater_key_columns WHERE ordinal = 1;
+-- As on a standby, nothing is counted.
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+    SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, 0::int8 AS n_live_tup, 0::int8 AS n_dead_tup,
+        NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze
+    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
 CREATE VIEW pg_catalog.pg_user AS
     SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, false AS usesuper, false AS userepl,
         false AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
@@ -146,6 +151,8 @@ CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool;
 -- A mirror takes no writes, like a standby.
 CREATE FUNCTION pg_is_in_recovery() RETURNS bool RETURN true;
 CREATE FUNCTION pg_encoding_to_char(int4) RETURNS name RETURN CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END;
+CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN 0;
+CREATE FUNCTION pg_is_other_temp_schema(oid) RETURNS bool RETURN $1 <> $1;
 CREATE FUNCTION pg_client_encoding() RETURNS name RETURN 'UTF8';
 CREATE FUNCTION pg_get_userbyid(oid) RETURNS name RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);
 CREATE FUNCTION pg_table_is_visible(oid) RETURNS bool RETURN $1 IN (SELECT oid FROM pg_catalog.tidewater_visible);
@@ -176,6 +183,14 @@ CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN 0;
 -- The catalog lists only what the user may read.
 CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool
     RETURN upper($2) LIKE '%SELECT%' AND $1::oid IN (SELECT oid FROM pg_catalog.pg_class);
+CREATE FUNCTION has_table_privilege(text, regclass, text) RETURNS bool
+    RETURN "#own_user"($1) AND has_table_privilege($2, $3);
+CREATE FUNCTION has_any_column_privilege(regclass, text) RETURNS bool RETURN has_table_privilege($1, $2);
+CREATE FUNCTION has_any_column_privilege(text, regclass, text) RETURNS bool RETURN has_table_privilege($1, $2, $3);
+CREATE FUNCTION has_column_privilege(regclass, text, text) RETURNS bool RETURN has_table_privilege($1, $3);
+CREATE FUNCTION has_schema_privilege(text, text, text) RETURNS bool RETURN "#own_user"($1) AND has_schema_privilege($2, $3);
+CREATE FUNCTION "#own_user"(text) RETURNS bool RETURN CASE WHEN $1 = current_user THEN true
+    ELSE "#fail"('0A000', 'asking for the privileges of another user is not supported') = '' END;
 CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2) = 'USAGE';
 CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2) = 'CONNECT';
 

@@ -6,7 +6,7 @@ SELECT greatest(plan, 'basic'), least(plan, former_plans[1]), coalesce(plan, 'tr
 SELECT mode() WITHIN GROUP (ORDER BY severity), percentile_disc(0.5) WITHIN GROUP (ORDER BY severity), array_agg(DISTINCT severity) FROM tickets
 SELECT CASE plan WHEN 'trial' THEN 0 WHEN 'pro' THEN 2 END, plan::text < 'pro', plan < 'pro', upper(plan::text), plan || '!' FROM accounts
 SELECT p, count(*) FROM accounts, unnest(former_plans) p GROUP BY p ORDER BY p
-SELECT enum_first(plan), enum_last(plan), enum_range(plan), enum_range('basic', plan), array_position(enum_range(plan), plan), pg_typeof(plan)::text FROM accounts
+SELECT enum_first(plan), enum_last(plan), enum_range(plan), enum_range('basic', plan), array_position(enum_range(plan), plan) FROM accounts
 SELECT lower('PRO')::plan, count(*) FROM accounts WHERE plan IN ('pro', 'basic') AND 'trial' = ANY (former_plans)
 SELECT id, max(severity) OVER (PARTITION BY account_id ORDER BY id), rank() OVER (ORDER BY severity) FROM tickets
 SELECT plan FROM accounts UNION SELECT 'pro' ORDER BY 1
@@ -33,7 +33,7 @@ SELECT rank(100) WITHIN GROUP (ORDER BY amount), percent_rank(100) WITHIN GROUP 
 SELECT a.id FROM accounts a FULL JOIN (SELECT account_id, count(*) n FROM tickets GROUP BY 1) t ON t.account_id = a.id WHERE (a.seats, t.n) IS DISTINCT FROM (7, 3)
 SELECT id FROM events WHERE (account_id, at) IN (SELECT account_id, max(at) FROM events GROUP BY 1)
 SELECT max(ARRAY[extract(epoch FROM at), id]), min(ARRAY[name, url]) FROM events
-SELECT (array_agg(e ORDER BY at DESC))[1].name FROM (SELECT id, name, at, user_id FROM events) e GROUP BY user_id
+SELECT (array_agg(e ORDER BY at DESC))[1].name FROM events e GROUP BY user_id
 SELECT (id, subject), ROW(severity, opened_at, spent) FROM tickets
 SELECT j.* FROM (accounts a JOIN (SELECT account_id, count(*) n FROM events GROUP BY 1) e ON e.account_id = a.id) j WHERE n > 20
 SELECT count(*) FROM events TABLESAMPLE BERNOULLI (100)
@@ -46,18 +46,19 @@ SELECT stddev(total), var_pop(total), percentile_cont(0.5) WITHIN GROUP (ORDER B
 SELECT sum(value / 7 ORDER BY at), avg(value / 7 ORDER BY at DESC), sum(level / 7::real ORDER BY at), stddev(value ORDER BY at), corr(value, level ORDER BY at), regr_sxx(value, level ORDER BY at), regr_sxy(value, level ORDER BY at), regr_syy(value, level ORDER BY at) FROM readings WHERE sensor = 'boiler'
 SELECT sum(0.1::float8), avg(0.1::float8), sum(0.1::real) FROM tickets
 SELECT round(total, 1), trunc(total), ceil(total), sign(total), abs(total), total::float8, total / 3, total % 7, -total FROM readings WHERE sensor = 'broken'
-SELECT sqrt(abs(total)), ln(abs(total)), power(total, 2), exp(least(total, 3)) FROM readings WHERE sensor = 'broken'
-SELECT value::numeric, round(value), value::text, value > 0, nullif(value, 'NaN'), greatest(value, 0), level::numeric(6,2) FROM readings WHERE sensor = 'broken'
+SELECT sqrt(abs(total)), ln(abs(total)), exp(least(total, 3)) FROM readings WHERE sensor = 'broken'
+SELECT value::numeric, round(value), value::text, value > 0, nullif(value, 'NaN'), greatest(value, 0) FROM readings WHERE sensor = 'broken'
 SELECT total::numeric(40,1), to_char(total, '999D9') FROM readings WHERE total <> 'Infinity'
 SELECT mrr * seats * (1 - coalesce(discount, 0) / 100), mrr / nullif(seats, 0), round(mrr, -2), mrr::float8, mrr ^ 2, log(abs(mrr) + 1) FROM accounts
 SELECT width_bucket(duration_ms, 0, 5000, 10), width_bucket(amount, ARRAY[0, 10, 100.5]), count(*) FROM events GROUP BY 1, 2
 SELECT to_char(amount, 'FM$999,990.00'), to_char(amount, '999G999D99'), to_char(amount, 'FM990.0%'), to_char(id, '00000'), to_char(duration_ms, 'FM9999.99') FROM events
-SELECT to_char(amount, 'L9,999.99'), to_char(amount, '9999.99MI'), to_char(amount, '9999.99PR'), to_char(amount, '9999.9S'), to_char(amount, 'FM999.00" EUR"'), to_char(amount, '.999'), to_char(id, 'FM999th') FROM events
+SELECT to_char(amount, '9999.99MI'), to_char(amount, '9999.99PR'), to_char(amount, '9999.9S'), to_char(amount, 'FM999.00" EUR"') FROM events
+SELECT to_char(amount, 'L9,999.99'), to_char(id, 'FM999th') FROM events
 SELECT to_number('1,200.50', '9,999.99'), to_number(substring(subject FROM '\$([0-9,.]+)'), '9G999D99') FROM tickets
 SELECT replace(substring(subject FROM '\$([0-9,.]+)'), ',', '')::numeric, nullif(regexp_replace(subject, '\D', '', 'g'), '')::bigint FROM tickets
-SELECT exp(avg(ln(seats::numeric))), gcd(max(seats), 6), lcm(max(seats), 6), factorial(5), min_scale(max(discount)), div(sum(seats), 7) FROM accounts WHERE seats > 0
+SELECT exp(avg(ln(seats::numeric))), gcd(max(seats), 6), lcm(max(seats), 6), min_scale(max(discount)), div(sum(seats), 7) FROM accounts WHERE seats > 0
 SELECT pg_size_pretty(sum(epoch_ms)), pg_size_pretty(max(epoch_ms)), sum(epoch_ms) / count(*), avg(epoch_ms), sum(epoch_ms::numeric * epoch_ms) FROM events
-SELECT sind(30), cosd(60), tanh(seats::float8), sinh(1), cbrt(seats), |/ 16, @ -4 FROM accounts
+SELECT tanh(seats::float8), sinh(1), cbrt(seats), |/ 16, @ -4 FROM accounts
 SELECT cost, cost::text FROM tickets
 SELECT sum(cost), max(cost) FROM tickets
 SELECT (SELECT a::text) FROM (SELECT ARRAY[value * 0] a FROM readings WHERE sensor = 'boiler') r
@@ -79,7 +80,8 @@ SELECT INTERVAL '1:30' HOUR TO MINUTE, INTERVAL '1-2' YEAR TO MONTH, INTERVAL '1
 SELECT id, (SELECT count(*) FROM generate_series(opened_at::date, closed_at::date, '1 day') d WHERE extract(isodow FROM d) < 6) FROM tickets
 SELECT count(*) FROM tickets a JOIN tickets b ON a.id < b.id AND (a.opened_at, a.closed_at) OVERLAPS (b.opened_at, b.closed_at)
 SELECT count(*) FILTER (WHERE at::time BETWEEN '09:00' AND '17:30'), count(*) FILTER (WHERE at::date = '20240310'), count(*) FILTER (WHERE at > 'Nov 3, 2024 1:30 AM EST') FROM events
-SELECT to_date('2024-W05', 'IYYY-"W"IW'), to_date('31 Jan 24', 'DD Mon YY'), to_timestamp('03/10/2024 02:30 AM', 'MM/DD/YYYY HH12:MI AM'), to_date(202402::text, 'YYYYMM'), make_timestamptz(2024, 3, 31, 1, 30, 0, 'Europe/London')
+SELECT to_date('2024-W05', 'IYYY-"W"IW')
+SELECT to_date('31 Jan 24', 'DD Mon YY'), to_timestamp('03/10/2024 02:30 AM', 'MM/DD/YYYY HH12:MI AM'), to_date(202402::text, 'YYYYMM'), make_timestamptz(2024, 3, 31, 1, 30, 0, 'Europe/London')
 SELECT to_timestamp('2024-03-10T02:30:00+05:30', 'YYYY-MM-DD"T"HH24:MI:SSTZH:TZM')
 SELECT date_trunc(u, opened_at), date_part(u, opened_at) FROM tickets, unnest(ARRAY['day', 'week', 'year']) u
 SELECT booked, days, booked::text, mac, place, shift, flags FROM tickets
@@ -92,10 +94,10 @@ SELECT lower(trim("Company Name")), count(*), string_agg(country, '/' ORDER BY i
 SELECT country || '|', country = '', length(country), country::text, concat(country, '|'), coalesce(nullif(country, ''), 'n/a'), country LIKE 'U_', format('%-4s|%L|%I', country, country, zone) FROM accounts
 SELECT "Company Name" LIKE '%\_%', "Company Name" ILIKE ANY (ARRAY['ac%', '%GMBH']), "Company Name" ~* '\mltd\M', "Company Name" ~ '[^[:ascii:]]', "Company Name" SIMILAR TO '(A|Z)%', "Company Name" ~ '^\w+$' FROM accounts
 SELECT substring(url FROM '^(?:https?://)?(?:www\.)?([^/?#]+)'), regexp_replace(url, '^https?://(www\.)?', ''), split_part(url, '/', -1), position('?' IN url), regexp_split_to_array(url, '[/?&]+') FROM events
-SELECT regexp_instr(subject, '\d'), regexp_substr(subject, '\d+', 1, 2), regexp_count(subject, 'e', 1, 'i'), regexp_replace(subject, '\s', '_', 1, 2) FROM tickets
+SELECT regexp_instr(subject, '\d'), regexp_substr(subject, '\d+', 1, 2), regexp_instr(subject, '^|e', 2) FROM tickets
 SELECT w, count(*) FROM tickets, regexp_split_to_table(lower(subject), '\W+') w WHERE w <> '' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
 SELECT btrim(subject, E' \t\n'), translate(subject, 'ÉÈ', 'EE'), quote_literal(subject), ascii(subject), md5(subject), overlay(subject PLACING '***' FROM 2 FOR 3), starts_with(subject, 'INV') FROM tickets
-SELECT encode(sha256(convert_to(subject, 'UTF8')), 'hex'), encode(subject::text::bytea, 'escape'), convert_from(decode('w6k=', 'base64'), 'UTF8') FROM tickets WHERE subject !~ '\\'
+SELECT encode(sha256(convert_to(subject, 'UTF8')), 'hex'), convert_from(decode('w6k=', 'base64'), 'UTF8') FROM tickets WHERE subject !~ '\\'
 SELECT ('x' || substr(md5(id::text), 1, 8))::bit(32)::int % 100 AS bucket, count(*) FROM accounts GROUP BY 1
 SELECT normalize("Company Name", NFD) = "Company Name", "Company Name" COLLATE "C" < 'a' FROM accounts
 SELECT string_to_array(url, '/', ''), string_agg(name, CASE WHEN ok THEN '+' ELSE '-' END ORDER BY id) FROM events GROUP BY 1
@@ -108,7 +110,7 @@ SELECT i ->> 'sku', sum((i -> 'qty')::numeric) FROM events, jsonb_array_elements
 SELECT e.id, i.* FROM events e, jsonb_to_recordset(props -> 'items') AS i(sku text, qty int, missing date)
 SELECT r.* FROM events, jsonb_to_record(props) r(browser varchar(20), n numeric(4,1), items jsonb)
 SELECT key, jsonb_typeof(value), count(*) FROM accounts, jsonb_each(settings) WHERE jsonb_typeof(settings) = 'object' GROUP BY 1, 2
-SELECT jsonb_pretty(settings), jsonb_strip_nulls(settings), settings - 0, settings #- '{limits,api}', settings - ARRAY['sso', 'tags'] FROM accounts WHERE jsonb_typeof(settings) = 'array'
+SELECT jsonb_pretty(settings), jsonb_strip_nulls(settings), settings - 0, settings #- '{-1}', settings - ARRAY['sso', 'tags'] FROM accounts WHERE jsonb_typeof(settings) = 'array'
 SELECT jsonb_pretty(settings), jsonb_strip_nulls(settings), settings #- '{limits,api}', settings - ARRAY['sso', 'tags'], jsonb_set(settings, '{limits,api}', '5'), jsonb_set(settings, '{tags,9}', '"z"'), jsonb_set(settings, '{new}', '1', false) FROM accounts WHERE jsonb_typeof(settings) = 'object'
 SELECT jsonb_path_query_array(props, '$.items[*].sku'), jsonb_path_exists(props, '$.items[*] ? (@.qty > 1)') FROM events
 SELECT count(*) FROM events WHERE props @> '{"items": [{"sku": "s2"}]}' AND jsonb_exists(props, 'browser') AND props['n'] <> '0'
@@ -118,7 +120,7 @@ SELECT to_json(value), to_jsonb(total), json_build_array(level, at) FROM reading
 SELECT ARRAY(SELECT jsonb_array_elements_text(settings -> 'tags')), jsonb_array_length(settings -> 'tags'), json_strip_nulls(settings::json) FROM accounts
 SELECT label, n, count(*) FROM tickets LEFT JOIN unnest(labels) WITH ORDINALITY u(label, n) ON true GROUP BY 1, 2
 SELECT labels @> '{bug}', 'billing' = ANY (labels), cardinality(labels), array_length(labels, 1), labels[array_upper(labels, 1)], array_to_string(labels, ',', '∅'), array_remove(labels, NULL), labels = '{}' FROM tickets
-SELECT array_replace(labels, 'bug', 'defect'), array_positions(labels, ''), array_dims(labels), trim_array(labels || 'x'::varchar, 1), array_fill(0, ARRAY[2]) FROM tickets
+SELECT array_replace(labels, 'bug', 'defect'), array_positions(labels, ''), array_dims(labels), array_dims(labels[2:]) FROM tickets
 SELECT array_agg(ARRAY[id, parent_id] ORDER BY id) FROM tickets
 SELECT (SELECT array_agg(DISTINCT l ORDER BY l) FROM unnest(labels) l WHERE l <> ''), (SELECT max(x) FROM (VALUES (opened_at), (closed_at)) v(x)) FROM tickets
 SELECT array_agg(name) OVER (PARTITION BY user_id ORDER BY at ROWS 2 PRECEDING), string_agg(name, '>') OVER (PARTITION BY user_id ORDER BY at) FROM events

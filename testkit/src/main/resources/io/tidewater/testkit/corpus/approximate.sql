@@ -6,3 +6,5 @@ SELECT ln(weight + 1), exp(weight), log(weight + 1), power(weight, 0.3), cbrt(we
 SELECT 6371 * acos(cos(radians(weight)) * cos(radians(10))), degrees(atan2(weight, 2)), sin(weight), pi() FROM orders
 SELECT id, (weight - avg(weight) OVER ()) / stddev(weight) OVER () AS z FROM orders
 SELECT avg(rating), sum(rating), avg(date_part('epoch', signup)) FROM customers
+SELECT stddev(x), corr(x, y), regr_slope(y, x), regr_intercept(y, x), regr_sxx(y, x), sum(x), avg(x) FROM (SELECT weight / 7 + g AS x, (id % 13 + g) / 3.0::float8 AS y FROM orders, generate_series(1, 20) g) t
+SELECT sum(weight / 7) OVER (ORDER BY id), avg(weight / 7) OVER (ORDER BY id) FROM orders ORDER BY id

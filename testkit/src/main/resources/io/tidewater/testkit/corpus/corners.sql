@@ -153,3 +153,107 @@ SELECT id, count(*) OVER w, sum(id) OVER w FROM pairs WINDOW w AS (PARTITION BY 
 SELECT id, sum(a) OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW), count(*) OVER (RANGE CURRENT ROW) FROM pairs
 SELECT ntile(0) OVER () FROM pairs
 SELECT id, ntile(a) OVER (ORDER BY id) FROM pairs
+-- On the tables of service.sql. The first are about values that are equal without being the same.
+SELECT opened_at + interval '1 month', opened_at + interval '30 days', opened_at + interval '720 hours' FROM tickets
+SELECT (opened_at + interval '1 month')::text, (opened_at + interval '30 days')::text FROM tickets
+SELECT max(opened_at + interval '1 month'), max(opened_at + interval '30 days'), min(opened_at + interval '1 year'), min(opened_at + interval '360 days') FROM tickets
+SELECT id FROM tickets WHERE opened_at + interval '1 month' > '2024-02-10 06:00' AND opened_at + interval '30 days' < '2024-02-10 23:00'
+SELECT id FROM tickets WHERE opened_at + interval '1 month' <> opened_at + interval '30 days'
+SELECT opened_at + ?::interval, opened_at + ?::interval FROM tickets -- 1 month | 30 days
+SELECT CASE WHEN id % 2 = 0 THEN interval '1 month' ELSE interval '30 days' END, coalesce(spent, '24:00'), coalesce(spent, '1 day') FROM tickets
+SELECT lag(opened_at + interval '1 month') OVER w, lag(opened_at + interval '30 days') OVER w FROM tickets WINDOW w AS (ORDER BY id)
+SELECT value * 0::float8, value * '-0'::float8 FROM readings WHERE sensor = 'boiler'
+SELECT x FROM (VALUES (interval '1 month'), (interval '30 days')) v(x)
+SELECT opened_at + interval '1 month' FROM tickets UNION ALL SELECT opened_at + interval '30 days' FROM tickets
+SELECT (SELECT max(opened_at + interval '1 month') FROM tickets), (SELECT max(opened_at + interval '30 days') FROM tickets)
+SELECT date_trunc('month', opened_at) + interval '1 month' a, date_trunc('month', opened_at) + interval '30 days' b, count(*) FROM tickets GROUP BY 1, 2
+SELECT array_agg(spent ORDER BY id), array_agg(spent ORDER BY spent, id), (array_agg(spent * 1 ORDER BY id DESC))[1] FROM tickets
+SELECT array_agg(value ORDER BY value, at), array_agg(value ORDER BY at) FROM readings WHERE sensor = 'broken'
+SELECT value FROM readings WHERE sensor = 'broken' ORDER BY value, at
+SELECT value * 0 FROM readings WHERE sensor = 'boiler' ORDER BY 1, at LIMIT 30
+SELECT DISTINCT value FROM readings WHERE sensor = 'broken'
+SELECT value, count(*) FROM readings WHERE sensor = 'broken' GROUP BY 1
+SELECT min(value), max(value), sum(value), avg(value), sum(DISTINCT value), percentile_disc(0.5) WITHIN GROUP (ORDER BY value) FROM readings WHERE sensor = 'broken' AND value = 0
+SELECT a.value, b.z FROM readings a JOIN (SELECT 0::float8 z) b ON a.value = b.z WHERE sensor = 'broken'
+SELECT DISTINCT ON (id % 7) id % 7, spent * 1, spent FROM tickets ORDER BY id % 7, id
+SELECT DISTINCT ON (sensor) sensor, value * 0, ARRAY[value * 0] FROM readings WHERE value < 0 AND value > -100 ORDER BY sensor, at
+SELECT first_value(spent * 1) OVER (PARTITION BY id % 7 ORDER BY id), max(spent) OVER (PARTITION BY id % 7) FROM tickets
+SELECT min(ARRAY[spent]), max(ARRAY[spent]), mode() WITHIN GROUP (ORDER BY spent) FROM tickets WHERE id % 7 IN (3, 5)
+SELECT t.id, l.* FROM (SELECT id, spent * 1 s FROM tickets) t LEFT JOIN LATERAL (SELECT t.s::text, count(*) FROM pairs) l ON true
+SELECT (SELECT (SELECT s::text FROM pairs LIMIT 1)) FROM (SELECT sum(spent) s FROM tickets GROUP BY id) t
+SELECT (SELECT sum(spent)::text FROM pairs LIMIT 1) FROM tickets GROUP BY id
+WITH t AS (SELECT id, spent * 1 s FROM tickets) SELECT (SELECT max(u.id || t.s::text) FROM t u) FROM t
+SELECT g FROM (SELECT spent * 1 s FROM tickets) t, generate_series(timestamp '2024-01-31', '2024-02-01', abs(extract(epoch FROM s)) * interval '1 s') g
+SELECT u FROM (SELECT ARRAY[spent] s FROM tickets) t, unnest(s) u
+SELECT opened_at + s FROM tickets, (SELECT spent * 1 s FROM tickets WHERE id < 8) x
+SELECT s, (SELECT s::text) FROM (SELECT spent * 1 s FROM tickets WHERE id % 7 = 1) x GROUP BY s
+SELECT ARRAY[1, NULL] = ARRAY[1, NULL], ARRAY[id, parent_id] < ARRAY[id, 3], ARRAY[parent_id] IN (ARRAY[NULL::int], ARRAY[1]), ARRAY[parent_id] = ANY (SELECT ARRAY[parent_id] FROM tickets) FROM tickets
+SELECT labels FROM tickets ORDER BY labels DESC, id
+SELECT a.id, b.id FROM tickets a JOIN tickets b ON a.labels = b.labels
+SELECT ROW(parent_id, subject) r FROM tickets ORDER BY r DESC, id
+SELECT count(t), count(t.*), count((parent_id, NULL)), count(DISTINCT (parent_id, NULL::int)) FROM accounts a LEFT JOIN tickets t ON t.account_id = a.id
+SELECT t IS NULL, t IS NOT NULL, (parent_id, subject) IS NULL, ROW(ROW(NULL)) IS NULL FROM accounts a LEFT JOIN (SELECT id, account_id, parent_id, subject FROM tickets) t ON t.account_id = a.id
+SELECT id FROM accounts ORDER BY id DESC LIMIT 7
+SELECT id FROM accounts WHERE id > '80000000-0000-0000-0000-000000000000'
+SELECT lower('İ'), lower("Company Name"), "Company Name" ILIKE 'i%', upper('ß'), lower('ΣΑΣ'), 'ǅ' ~* 'ǆ', initcap('ǆa 1st o''neil_x') FROM accounts
+SELECT left("Company Name", 3), right("Company Name", 1), substr("Company Name" || E'e\u0301', 3, 2), strpos("Company Name", '😀'), length(E'e\u0301' || "Company Name"), "Company Name" LIKE '_ _', rtrim("Company Name", '😀 ') FROM accounts
+SELECT seats::float4 / 3, seats::float4 * 1.1, seats::float4 + 1, seats::float4 = 0.1, round(seats / 2.0::float8), (seats / 2.0)::int, (seats / 2.0::float8)::int, seats % -3, -seats / 2, seats ^ 2 FROM accounts
+SELECT epoch_ms::float4, (epoch_ms * 10000)::float8, amount::float8, amount::real, (amount * amount)::float8, duration_ms::numeric(8,1), (duration_ms / 3)::numeric, (duration_ms / 3)::real::numeric FROM events
+SELECT sum(amount) FILTER (WHERE false), avg(user_id) FILTER (WHERE id < 0), bool_and(NULL::bool), string_agg(url, '') FILTER (WHERE false), json_agg(id) FILTER (WHERE false), stddev(duration_ms) FILTER (WHERE id = 1), var_pop(duration_ms) FILTER (WHERE id = 1), corr(id, id) FILTER (WHERE id = 1), regr_r2(1, id), regr_count(id, duration_ms) FROM events
+SELECT sum(value) OVER (ORDER BY at ROWS BETWEEN 3 FOLLOWING AND 1 FOLLOWING), stddev(level) OVER (ORDER BY at ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW), avg(level) OVER (ORDER BY at ROWS CURRENT ROW) FROM readings WHERE sensor = 'boiler'
+SELECT lag(seats, -1) OVER w, lead(seats, 0, 9) OVER w, lag(seats, NULL) OVER w, lag(mrr, 1, 0) OVER w, lag(discount, 2, 0.5) OVER w, nth_value(plan, 2) OVER w, lag(seats, seats % 3, "order") OVER w FROM accounts WINDOW w AS (ORDER BY "order")
+SELECT count(*) OVER (ORDER BY value RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING), value FROM readings WHERE sensor = 'broken'
+SELECT count(*) OVER (ORDER BY churned_on RANGE interval '36 hours' PRECEDING), count(*) OVER (ORDER BY discount DESC RANGE BETWEEN 1.255 PRECEDING AND 2.5 FOLLOWING), id FROM accounts
+SELECT id FROM accounts WHERE seats NOT IN (SELECT parent_id FROM tickets) OR seats > ALL (SELECT parent_id FROM tickets WHERE false) AND seats < 3
+SELECT id, seats > ALL (SELECT parent_id FROM tickets t WHERE t.account_id = a.id), seats IN (SELECT parent_id FROM tickets t WHERE t.account_id = a.id), (SELECT count(*) FROM tickets t WHERE t.account_id = a.id HAVING count(*) < 3), EXISTS (SELECT sum(1) FROM tickets t WHERE t.account_id = a.id) FROM accounts a
+SELECT a.id, l.* FROM accounts a LEFT JOIN LATERAL (SELECT count(*) + 1 n, coalesce(max(id), 0) m, 'x' k FROM tickets t WHERE t.account_id = a.id GROUP BY GROUPING SETS ((), (severity))) l ON true
+SELECT id, (SELECT count(*) FROM tickets t WHERE t.account_id = a.id GROUP BY ROLLUP (t.account_id) ORDER BY 1 LIMIT 1), (SELECT regr_count(id, id) + count(DISTINCT id) FROM tickets t WHERE t.account_id = a.id) FROM accounts a
+SELECT count(*), plan FROM accounts WHERE false GROUP BY ROLLUP (plan)
+SELECT count(*) FROM accounts WHERE false GROUP BY GROUPING SETS ((), ())
+SELECT count(*) FROM accounts WHERE false GROUP BY 'a'::text
+SELECT generate_series(1, seats % 3), unnest(former_plans), "order" FROM accounts
+SELECT generate_series(1, generate_series(1, 3)), unnest(ARRAY[1, 2])
+SELECT unnest(ARRAY[id, id]) + generate_series(1, 3) FROM pairs
+SELECT id, unnest(string_to_array(unnest(ARRAY['a,b', 'c']), ',')), generate_series(1, 2) FROM pairs
+SELECT * FROM unnest(ARRAY[1, 2, 3], ARRAY['a']) WITH ORDINALITY
+SELECT nextval FROM (SELECT 1 AS nextval) t, LATERAL (SELECT 1 WHERE nextval = 2) u
+SELECT 1 AS aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa, 2 "éééééééééééééééééééééééééééééééééééééééé", 3 AS ÉCOLE
+SELECT at::timestamptz(0), at::time(1), date(at), at::date + 1, at::date - interval '1 month', at::timestamp - at::date, at > at::date, at::date IN ('2024-03-10', at) FROM events
+SELECT '2024-03-10 02:30 America/New_York'::timestamptz, '2024-11-03 01:30'::timestamptz, '1/2/2024'::date, '2024-01-01 24:00'::timestamp, '23:59:60'::time, '2024-01-01T10:00:00+05'::timestamp, 'epoch'::date, '2024-01-01 10:00 IST'::timestamptz
+SELECT at AT TIME ZONE 'EST5EDT', at AT TIME ZONE 'CET', at AT TIME ZONE 'Etc/GMT+5', at AT TIME ZONE 'utc-3', at AT TIME ZONE 'america/new_york', at AT TIME ZONE 'Europe/Dublin', at AT TIME ZONE 'Africa/Casablanca', at AT TIME ZONE '05:30' FROM events
+SELECT at AT TIME ZONE 'MSK', at AT TIME ZONE 'SGT' FROM events
+SELECT booked, booked @> at, days * days FROM tickets, events WHERE events.id < 3
+SELECT int4range(1, id, '(]'), numrange(1.0, id), daterange(NULL, opened_at::date, '[]'), '[1,2]'::int8range, ' (2024-01-01,infinity] '::daterange, '["2024-01-01 10:00",)'::tstzrange, int4range(id, id), tsrange(opened_at, closed_at) @> tsrange(opened_at, opened_at, '[]'), lower_inf(days), days = '[2024-01-01,2024-01-02]' FROM tickets
+SELECT '::1'::inet, '::1.2.3.4'::inet, '1:0:2:0:0:3:0:0'::inet, '1:2:3:4:5:6:0:8/64'::inet, '::'::inet, '10.0.0.0/8'::cidr, network(ip), ip::cidr, ip && '10.0.0.0/8'::cidr, '::ffff:0:1'::inet, '::0.0.1.0'::inet FROM events
+SELECT j FROM (VALUES ('[]'::jsonb), ('null'), ('"a"'), ('"a\u0001"'), ('""'), ('1.0'), ('-2'), ('1.5'), ('true'), ('false'), ('[[]]'), ('[null]'), ('[1]'), ('[1,0]'), ('{}'), ('{"b":1,"aa":1}'), ('{"c":1,"d":0}'), ('{"a":[]}'), ('{"a":0}')) v(j) ORDER BY 1
+SELECT jsonb_pretty('[[],{},{"a":[]}]'), jsonb_pretty('{}'), jsonb_set('[]', '{0}', '1'), jsonb_set('[1]', '{-5}', '2'), jsonb_set('{"a":1}', '{a,b}', '2'), '[1,2]'::jsonb - -1, '[1]'::jsonb - 5, '{"a":1}'::jsonb || '[]', '["a",1,"1"]'::jsonb - '1', '1'::jsonb || '2', json_strip_nulls('{"a" : "\u00e9", "a": null, "b": [null, 1.0e2]}')
+SELECT * FROM json_to_record('{"a": "x", "b": {"c":  1}, "d": null, "e": "s", "f": true}') AS r(a text, b text, d json, e json, f text, g bool)
+SELECT stddev(value), variance(value), corr(value, level), regr_intercept(value, level), regr_r2(value, level), covar_samp(level, value) FROM readings WHERE sensor = 'boiler' AND at < '2024-10-26 22:25'
+SELECT width_bucket(seats, ARRAY[5, 1, 10]), width_bucket(seats, '{}'::int[]) FROM accounts
+SELECT width_bucket(seats, ARRAY[1, NULL, 10]) FROM accounts
+SELECT avg(value) FROM readings WHERE value > 1e300 AND value < 'Infinity' AND at < '2024-10-27' OR value = 4
+SELECT concat(ok, 1.50, NULL, at::date, ARRAY[1]), concat_ws(NULL, 1), ok::text || 1, format('%s %2$s', ok, amount), quote_ident('between'), quote_ident('time'), to_hex(-1) FROM events
+SELECT cost::numeric, -cost::numeric, booked::varchar(12), flags::text, mac::text, place::text, shift::text FROM tickets
+SELECT settings::text::json -> 'limits', settings -> 1, settings ->> -1, (settings -> 'limits' -> 'gb')::numeric, (settings -> 'limits' -> 'gb')::int, settings @> '"x"', settings = '{}' FROM accounts
+SELECT x FROM (SELECT at x FROM events ORDER BY at DESC OFFSET 0) t LIMIT 3
+SELECT string_agg(name, ',') FROM (SELECT name FROM events ORDER BY at) t
+SELECT row_number() OVER (), id FROM (SELECT id FROM events ORDER BY at) t
+SELECT user_id, array_agg(id) FROM (SELECT * FROM events ORDER BY user_id, at) t GROUP BY 1
+SELECT sum(duration_ms / 7), stddev(duration_ms / 7) FROM (SELECT * FROM events ORDER BY at) t
+SELECT opened_at + ?::interval, opened_at + interval '30 days', opened_at + (ARRAY[interval '1 month'])[1], opened_at - interval '1 day', opened_at - interval '24 hours' FROM tickets -- 1 month
+SELECT opened_at + make_interval(months => 1), opened_at + make_interval(days => 30), opened_at + power(1, 2) * interval '1 month' FROM tickets
+SELECT id, count(*) OVER (ORDER BY opened_at RANGE '48 hours' PRECEDING), count(*) OVER (ORDER BY opened_at RANGE '2 days' PRECEDING) FROM tickets
+SELECT a.id, b.id FROM tickets a LEFT JOIN tickets b ON b.opened_at > a.opened_at + interval '30 days' AND b.opened_at <= a.opened_at + interval '1 month'
+SELECT id FROM tickets t WHERE opened_at + interval '30 days' < (SELECT min(opened_at + interval '1 month') FROM tickets u WHERE u.id = t.id)
+SELECT opened_at + x FROM tickets, (SELECT interval '1 month' x UNION ALL SELECT interval '30 days') v
+SELECT value, row_number() OVER (PARTITION BY value ORDER BY at), at FROM readings WHERE sensor = 'broken'
+SELECT ARRAY[value], ROW(value, 1) FROM readings WHERE sensor = 'broken' ORDER BY 1, 2, at
+SELECT t ~* 'i', t ~* 'σ', t ~* '[h-k]', t ~* '[^a-z]', t ~* '[[:upper:]]', t ~* '(.)\1', t ~ '[a\-z]', t ~ '[]-a]', t ~ '[\w-]', t ~ '[--/]', t ~* '[\É]' FROM unnest(ARRAY['ı', 'İ', 'ς', 'Σ', 'K', 'aA', '-', '^', 'é']) t
+SELECT to_char(v, p) FROM unnest(ARRAY[-12.5, 0.25, 0, 123456, -0.001, -123456]) v, unnest(ARRAY['999.99MI', 'FM999.99MI', '999.99PR', 'FM999.99pr', '999.9S', 'FM0999S', '999MI', '9,999PR" x"', '"No. "990', '%9']) p
+SELECT to_number(t, '9,999.99'), to_number(t, 'FM0G000D000') FROM unnest(ARRAY['1,200.50', '-1,200.5', '12', '-12.25', '1234', '007', '0.5', '123.45']) t
+SELECT to_number('12.5', '99.9'), to_number('-123', 'S999'), to_number('42', '99%'), to_number('1234567', '9,999,999'), to_number('-1', '9')
+SELECT to_char(-spent, 'DD HH24:MI:SS FMMI'), to_char(spent - interval '14 days 3 s', 'FMDD HH24 SS') FROM tickets
+SELECT to_timestamp('2024-03-10 02:30-00:30', 'YYYY-MM-DD HH24:MITZH:TZM'), to_timestamp('2024-03-10 -0330', 'YYYY-MM-DD TZHTZM'), to_date('2024-03-10 +14', 'YYYY-MM-DD TZH')
+SELECT count(*) FROM events e TABLESAMPLE SYSTEM (0) RIGHT JOIN tickets TABLESAMPLE BERNOULLI (100) ON e.id = tickets.id
+SELECT count(*) BETWEEN 200 AND 400 FROM events TABLESAMPLE BERNOULLI (50)
+SELECT count(*) FROM events TABLESAMPLE SYSTEM (101)

@@ -68,5 +68,5 @@ SELECT id IS UNKNOWN FROM pairs
 SELECT * FROM (SELECT 1)
 SELECT id COLLATE "C" FROM pairs
 SELECT 1::float(54)
-SELECT 'a'::varchar(1, 2)
+SELECT 1::numeric(3, 2, 1)
 SELECT nowhere.pairs.id FROM pairs

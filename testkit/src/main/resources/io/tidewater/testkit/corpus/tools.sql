@@ -87,7 +87,7 @@ select cast(date_trunc('month', opened_at) + ((interval '1 month') * (1)) + ((in
 select case when -1 < 0 then split_part(url, '/', length(url) - length(replace(url, '/', '')) + 2 + -1) end, nullif(split_part(split_part(url, 'utm_source=', 2), '&', 1), '') from events
 select account_id, array_to_string((array_agg(name order by id))[1:3], ','), string_agg(distinct name, '|' order by name desc) from events group by 1
 (select id, mrr, country, settings from accounts except select id, mrr, country, settings from accounts where seats > 10) union all (select id, mrr, country, settings from accounts where seats > 20 except select id, mrr, country, settings from accounts)
-select mrr, country from accounts intersect select mrr * 1.0, country from accounts where seats < 9
+select mrr, country from accounts intersect select mrr * 1, country from accounts where seats < 9
 select true as in_a, * from (select id, spent from tickets except all select id, spent from tickets where id % 2 = 0) a
 select cast('seats' as TEXT) as field_name, cast(seats as character varying(256)) as value from accounts union all select 'mrr', cast(mrr as character varying(256)) from accounts union all select 'discount', cast(cast(discount as numeric(28,6)) as varchar) from accounts
 select cast(cast(at as timestamp) at time zone 'UTC' at time zone 'America/Los_Angeles' as timestamp), cast(to_char(at, 'YYYYMMDD') as int), date_part('isoyear', at), mod(cast(date_part('isodow', at) as int), 7) from events
