@@ -17,5 +17,9 @@ the schema cannot supply, such as a chunk's position, is written again in memory
 **What failed.** Such values first reached the reader as identity partition values, which cost nothing. But PyIceberg's code fills
 those in only for columns that are selected, so a filter on an unselected `_position` could skip a large transaction without a word.
 
+PyIceberg 0.11 also turns a date or timestamp default into a Python object and then compares it with a filter's number: `<` raises a
+`TypeError`, and `=` matches nothing. Writing such defaults into the files for everyone would make Spark's first load of a large table
+read all of it, after something as common as `ADD created timestamptz DEFAULT now()`. So only a client that calls itself PyIceberg gets them.
+
 **What it leaves.** A large Spark cluster is limited by one query node's network. Pre-signed URLs for whole-object files would lift
 that, but S3 clients do not follow redirects to them, so it needs the catalog's remote-signing extension.

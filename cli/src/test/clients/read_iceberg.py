@@ -83,6 +83,8 @@ for _ in range(2):
         "kinds": lines(engine.rows("kinds")),
         "rates": lines(engine.rows("rates", "id,factor")),
         "open_ended": lines(engine.rows("rates", "id", "cap > 100")),
+        "by_defaults": lines(engine.rows("rates", "id", "since < '2021-01-01'"))
+        + lines(engine.rows("rates", "id", "checked = '2021-01-01T12:00:00'")),
         "feed": lines(engine.rows("kinds$changes", "s,_op")),
         "chunked_feed": lines(engine.rows("scans$changes", "id", "_position > 0")),
         "positions": [seen, engine.position("invoices"), engine.position("kinds")],

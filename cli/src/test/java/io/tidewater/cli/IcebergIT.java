@@ -74,8 +74,9 @@ class IcebergIT {
             }
             update(source, """
                     ALTER TABLE rates ADD factor real DEFAULT 'NaN', ADD valid_to date DEFAULT 'infinity',
-                      ADD cap double precision DEFAULT 'Infinity';
-                    INSERT INTO rates VALUES (2, 0.5, '2027-01-04', 1);
+                      ADD cap double precision DEFAULT 'Infinity', ADD since date DEFAULT '2020-02-29',
+                      ADD checked timestamp DEFAULT '2021-01-01 12:00';
+                    INSERT INTO rates VALUES (2, 0.5, '2027-01-04', 1, '2027-01-01', NULL);
                     ALTER TABLE shipments DROP COLUMN obsolete;
                     ALTER TABLE shipments RENAME COLUMN state TO status;
                     ALTER TABLE shipments ADD COLUMN priority integer DEFAULT 3;
@@ -137,6 +138,7 @@ class IcebergIT {
             assertThat(texts(read.get("rates"))).containsExactlyInAnyOrder("1|nan", "2|0.5");
             assertThat(read.get("chunked_feed")).hasSize(100);
             assertThat(texts(read.get("open_ended"))).containsExactly("1");
+            assertThat(texts(read.get("by_defaults"))).containsExactly("1", "1");
             assertThat(texts(read.get("feed"))).containsExactlyInAnyOrder("1|insert", "None|truncate", "-7|insert");
         }
     }
