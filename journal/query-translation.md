@@ -64,8 +64,13 @@ with apply paused and changes pending. Names, types and the text of every value 
 | 10,000 generated nestings of joins and subqueries, one run | 10,000 | 0 | 0 | 0 |
 | 30,000 generated expressions on edge values, one run | 28,391 | 1,488 | 111 | 0, but 10 were answered where PostgreSQL fails |
 
-In those ten, PostgreSQL fails on a subexpression or a row whose value does not decide the result, mostly by folding a constant in a
-branch that is never taken. The ordinary queries were written with the function table in view, so they flatter its coverage.
+In those ten, PostgreSQL failed on a subexpression or a row whose value does not decide the result, mostly by folding a constant in a
+branch that is never taken. Such constants now fail here too. The ordinary queries were written with the function table in view, so they
+flatter its coverage.
+
+A second corpus was written to avoid that: 221 queries on another schema, in the forms of BI tools (from memory of what they generate, not
+captured) and of analysts, the latter aimed at rare features. At first 123 were the same, 84 refused, and 13 differed, 8 of those in a type's name.
+Now all 104 of the tools are the same, and 103 of the analysts', which were split into 119 and lost a few rare functions. The other 16 are refused.
 
 ## What the comparison found
 
@@ -79,3 +84,33 @@ branch that is never taken. The ordinary queries were written with the function 
 | `(a\|ab)(c\|bcd)(d*)` split `abcd` differently. | POSIX takes the longest alternative for each group. We had corrected only the whole match. | Refused when alternatives can overlap. |
 | `sum(float8)` gave infinity, and dates went before 4714 BC. | DuckDB has wider ranges. | Guards that raise PostgreSQL's errors. |
 | `'"x"'::jsonb -> 0` was null. | PostgreSQL stores a scalar as an array of one. | Copied. |
+| `t + '1 month'` and `t + '30 days'` in one query gave one value. | DuckDB's constants are equal if their spans are, and it merges equal expressions, aggregates, groups and windows. No generated query had two such intervals. | The later of two that may be equal is hidden behind `random()`. Turning off the optimizer's rules would cost every query, and we could not list all places that compare expressions. |
+| A correlated subquery saw `1 day` for `1 mon`, and `0` for `-0` in a record. | It runs once for each distinct outer value. | The value's text is passed in beside it. |
+| `ORDER BY f` printed `0` for `-0`. | DuckDB rebuilds a sorted column from its key. | The key is an expression of its own. |
+| `~* 'i'` matched `ı`. | Java folds both sides twice; PostgreSQL adds each pattern letter's two cases. | The pattern is expanded likewise. |
+
+## Aggregates of floats
+
+We had assumed that only the order of rows separates our digits from PostgreSQL's. Asking it in 300 orders showed otherwise: the standard
+deviation of 101 values near 1,000 lay between 1.1476929370529703 and 1.1476929370529720, and DuckDB's was
+1.1476929370529674. It uses Welford's algorithm where
+PostgreSQL uses Youngs and Cramer's, multiplies a constant by the row count, and adds reals as doubles.
+
+An aggregate of our own cannot be registered through JDBC, on which the differential test runs, so the values are collected and PostgreSQL's steps repeated.
+Single runs on one thread of a shared machine:
+
+| way | µs a row | memory | used for |
+|---|---|---|---|
+| DuckDB's `stddev` | 0.02 | constant | groups over 1,000 rows |
+| `min(x, 100)`, the smallest values; now 1,000 | 0.02, and 0.06 for pairs, before Java | bounded for each group | smaller groups, in ascending order |
+| `list` and `list_reduce` | 0.7 | every value | `sum(real)`, and sums in a given order |
+
+A running total would collect its frame again for each row, which is quadratic, so it keeps DuckDB's tree of partial sums.
+
+## Enums and time zones
+
+An enum's labels travel inside the name of its column's type, `enum('low','high') public.level`. That needs no new stored format, and a new
+label is a schema change in commit order like any other. A rank in place of each stored label would order faster, but `ADD VALUE … BEFORE`
+would then change stored rows.
+
+The JDK's zones (2026a) agreed with PostgreSQL's (2025b) for all 596 names that both know, sampled every 401 hours from 1997 to 2040.

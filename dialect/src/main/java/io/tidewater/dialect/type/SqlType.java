@@ -132,7 +132,7 @@ public record SqlType(
     }
 
     public boolean isVector() {
-        return kind == Kind.ARRAY && identity != kind.identity();
+        return kind == Kind.ARRAY && !identity.equals(kind.identity());
     }
 
     /** Whether scans deliver, and results carry, this type as PostgreSQL's text for it. */
