@@ -41,6 +41,11 @@ final class Definition {
         Object apply(A first, B second, C third);
     }
 
+    interface Of4<A, B, C, D> {
+        @Nullable
+        Object apply(A first, B second, C third, D fourth);
+    }
+
     private final FunctionTable table;
     private final Role role;
     private final String signature;
@@ -85,6 +90,10 @@ final class Definition {
 
     <A, B, C> void java(Of3<A, B, C> body) {
         javaOfAll(a -> body.apply(typed(a.value(0)), typed(a.value(1)), typed(a.value(2))));
+    }
+
+    <A, B, C, D> void java(Of4<A, B, C, D> body) {
+        javaOfAll(a -> body.apply(typed(a.value(0)), typed(a.value(1)), typed(a.value(2)), typed(a.value(3))));
     }
 
     void javaOfAll(Operation.Body body) {

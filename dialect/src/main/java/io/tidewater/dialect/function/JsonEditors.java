@@ -1,6 +1,5 @@
 package io.tidewater.dialect.function;
 
-import com.google.common.collect.Lists;
 import io.tidewater.dialect.value.JsonEdits;
 import io.tidewater.dialect.value.JsonValue;
 import java.util.List;
@@ -30,11 +29,8 @@ final class JsonEditors {
         table.scalar("jsonb_set(jsonb, text[], jsonb)").as("jsonb_set($1, $2, $3, true)");
         table.scalar("jsonb_set(jsonb, text[], jsonb, bool)").as("\"#set_path\"($1, $2, $3, $4)::jsonb");
         table.scalar("#set_path(jsonb, text[], jsonb, bool) text")
-                .javaOfAll(a -> JsonEdits.set(
-                        JsonValue.parse((String) a.value(0)),
-                        Lists.transform((List<?>) a.value(1), String.class::cast),
-                        JsonValue.parse((String) a.value(2)),
-                        (Boolean) a.value(3)));
+                .java((String json, List<@Nullable String> path, String value, Boolean create) ->
+                        JsonEdits.set(JsonValue.parse(json), path, JsonValue.parse(value), create));
         table.scalar("json_strip_nulls(json) json")
                 .java((String json) -> JsonEdits.withoutNulls(JsonValue.parse(json)));
         table.scalar("jsonb_strip_nulls(jsonb)").as("json_strip_nulls($1::json)::jsonb");

@@ -113,11 +113,8 @@ final class NumericFunctions {
                         Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
         table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
         table.scalar("#bound(numeric, int4, int4, text) numeric")
-                .javaOfAll(a -> Numerics.bound(
-                        (Number) a.value(0),
-                        ((Long) a.value(1)).intValue(),
-                        ((Long) a.value(2)).intValue(),
-                        RoundingMode.valueOf((String) a.value(3))));
+                .java((Number a, Long precision, Long scale, String mode) ->
+                        Numerics.bound(a, precision.intValue(), scale.intValue(), RoundingMode.valueOf(mode)));
     }
 
     /** For functions that keep NaN and positive infinity as they are. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.LikePatterns;
 import io.tidewater.dialect.value.Regex;
@@ -12,7 +11,6 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.PgArray;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.MatchResult;
 
 /** LIKE, SIMILAR TO and regular expressions. */
@@ -70,23 +68,23 @@ final class PatternFunctions {
             table.scalar(name + "(text, text, int4)").as(name + "($1, $2, $3, 1)");
         }
         table.scalar("regexp_substr(text, text, int4, int4) text")
-                .javaOfAll(a -> nthMatch(a).map(MatchResult::group).orElse(null));
+                .java((String s, String regex, Long start, Long n) -> Regex.of(regex, "")
+                        .match(s, start, n)
+                        .map(MatchResult::group)
+                        .orElse(null));
         table.scalar("regexp_instr(text, text, int4, int4) int4")
-                .javaOfAll(a -> nthMatch(a)
-                        .map(match -> 1 + ((String) a.value(0)).codePointCount(0, match.start()))
+                .java((String s, String regex, Long start, Long n) -> Regex.of(regex, "")
+                        .match(s, start, n)
+                        .map(match -> 1 + s.codePointCount(0, match.start()))
                         .orElse(0));
         table.scalar("regexp_replace(text, text, text)").as("regexp_replace($1, $2, $3, '')");
         table.scalar("regexp_replace(text, text, text, text) text")
-                .javaOfAll(a -> Regex.of((String) a.value(1), (String) a.value(3))
-                        .replace((String) a.value(0), (String) a.value(2)));
+                .java((String s, String regex, String replacement, String flags) ->
+                        Regex.of(regex, flags).replace(s, replacement));
         table.scalar("regexp_split_to_array(text, text, text) text[]")
                 .java((String s, String regex, String flags) ->
                         single(regex, flags).split(s));
         table.scalar("regexp_split_to_table(text, text, text)").as("unnest(regexp_split_to_array($1, $2, $3))");
-    }
-
-    private static Optional<MatchResult> nthMatch(Operation.Arguments a) {
-        return Regex.of((String) a.value(1), "").match((String) a.value(0), (Long) a.value(2), (Long) a.value(3));
     }
 
     private static Expr subject(Site site) {
