@@ -37,6 +37,7 @@ Each has a test that failed before its fix.
 |---|---|---|---|
 | **An acknowledged commit was lost.** | Reading Ratis's follower. `AppendOrderTest` then lost one at the first try. | A follower checks an append's term under its lock, and queues the entries outside its log until the last append has synced. Meanwhile it votes for a candidate that lacks them, and later acknowledges them to the old leader. A slow disk widens the window from microseconds to seconds. | The queue is off, and appends, snapshots and votes take turns. Followers now also sync several appends at once. |
 | A follower acknowledged an entry before its sync. | The same reading. It appears only once that queue is off. | Ratis answers at once for entries that it already has. | Such an append waits for the sync. |
+| A member kept entries that had never committed, and as a leader would have sent them to a laggard. | Reading. | Ratis keeps a log that reaches past a snapshot that it is sent, without comparing terms. It takes a deposed leader with a long uncommitted tail. | Such a log is dropped. |
 | A source node that stayed up took writes on an old history check. | Reading; [the test](../source/src/test/java/io/tidewater/source/RecoveryTest.java) wipes both others. | The check belonged to the process. But the others may have committed more without it, and then lost their disks. | A new leader trusts the check only if a majority has held it since it last started. Otherwise it asks the metalog. A leader among a majority that has restarted loses its term. |
 | A node whose disk had filled never came back. | `chaos --isolate --seed 21`, at its first fault. | Closing Ratis waits for committed entries to be applied. If one then fails, the applying thread spins for ever. | `RatisShutdown` stops that thread, by reflection. |
 | A deposed leader answered "duplicate key" and "no such table" from its outdated rows. | Reading. | Only rows and empty updates had a quorum check. | These errors have one too. |
@@ -49,6 +50,25 @@ One more has no test, since it needs a kill between a write and its sync, and th
 With `--accept-data-loss`, a lone store node now goes on from the snapshot. A lone source node still refuses. Its rows are copied while entries are being applied, so without the log they may hold part of a
 transaction, and nothing says which provisional rows had committed. Taking the copy between entries would stall commits for a flush. It would gain little: such a source is nearly always older than the mirror,
 and could take no writes. The window is the log between the snapshot's label and its reach, which is the last few seconds before the snapshot unless capture was behind.
+
+## What replication costs
+
+Three source nodes had held 23,000 commits/s where one held 25,000, and we suspected Ratis. These are cores at 25,000 commits/s with 20 analysts, from 2M rows, by async-profiler. One run, on a 32-core machine that other work kept full.
+
+| | leader | each follower |
+|---|---|---|
+| Ratis, gRPC, TLS and the log's syncs | 0.3 | 0.2 |
+| Applying entries, mostly RocksDB's memtable | 0.8 | 0.9 |
+| RocksDB's flushes and compactions | 0.5 | 0.7 |
+| All | 7.2 | 2.0 |
+
+So a follower is mostly a second copy of the row store, and the disk, which took 250 to 420 MB/s, is the nearer limit. What Ratis did cost was latency: with its queue, a follower synced each message by itself.
+Three members in one process, with entries of 80 KB and four in flight, alternately, after one pair to warm up:
+
+| follower's queue | entries/s | p50 | p99 | CPU an entry |
+|---|---|---|---|---|
+| On, as in Ratis | 758, 738, 662 | 3.5 to 4.2 ms | 17 to 74 ms | 3.5 to 4.5 ms |
+| **Off** | 872, 1,139, 1,085 | 3.2 to 3.8 ms | 9 to 14 ms | 2.9 to 3.6 ms |
 
 ## Looked at and dismissed
 

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -16,12 +17,13 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Closes two ways in which a Ratis follower acknowledges an entry that the group can then lose.
+ * Closes three ways in which a Ratis follower can make its group lose an entry, or take a wrong one.
  *
  * <ul>
  *   <li>It checks the leader's term under a lock, but adds the entries to its log after letting go. A vote in between
  *       elects a candidate that lacks them. So here appends, snapshots and elections take turns, on this object's monitor.
  *   <li>It answers at once for entries that it already has, though they may not be synced. So here those wait.
+ *   <li>It keeps a log that reaches past a new snapshot, even one of another history. So here that log is dropped.
  * </ul>
  */
 final class AppendOrder implements ServerInterceptor {
@@ -50,9 +52,11 @@ final class AppendOrder implements ServerInterceptor {
                         awaitSyncOfRepeated(append);
                         super.onMessage(message);
                     }
-                } else if (message instanceof InstallSnapshotRequestProto) {
+                } else if (message instanceof InstallSnapshotRequestProto install) {
                     synchronized (AppendOrder.this) {
                         super.onMessage(message);
+                        dropOtherHistory(
+                                TermIndex.valueOf(install.getSnapshotChunk().getTermIndex()));
                     }
                 } else {
                     super.onMessage(message);
@@ -83,6 +87,16 @@ final class AppendOrder implements ServerInterceptor {
                 throw Status.UNAVAILABLE.withDescription("The disk is slow").asRuntimeException();
             }
             LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    /** Does nothing until the snapshot is whole, which is what commits its last entry. */
+    private void dropOtherHistory(TermIndex snapshot) {
+        RaftLog local = log.get();
+        TermIndex own = local.getTermIndex(snapshot.getIndex());
+        if (own != null && !own.equals(snapshot) && local.getLastCommittedIndex() == snapshot.getIndex()) {
+            local.truncate(snapshot.getIndex() + 1).join();
+            local.onSnapshotInstalled(snapshot.getIndex()).join();
         }
     }
 }

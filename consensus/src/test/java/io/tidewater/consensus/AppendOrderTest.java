@@ -1,16 +1,19 @@
 package io.tidewater.consensus;
 
 import static io.tidewater.testkit.Eventually.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.raftlog.segmented.HungDisks;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -22,17 +25,18 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** A follower whose disk is slow, between a leader and whatever comes next. */
+/** A follower between a leader and whatever comes next. */
 @Isolated("Ratis's hooks are global")
 @Execution(ExecutionMode.SAME_THREAD)
 class AppendOrderTest {
     private static final long RARELY = 1L << 30;
+    private static final long OFTEN = 64 << 10;
     private static final String APPEND = "RaftServerImpl.appendEntries";
     private static final String APPENDED = APPEND + ".logComplete";
     private static final String VOTE = "RaftServerImpl.requestVote";
 
-    /** Members that cannot hear each other. */
-    private volatile Set<String> parted = Set.of();
+    /** Whether two members, by name, cannot hear each other. */
+    private volatile Predicate<Set<String>> parted = _ -> false;
 
     /** Each as "member word". */
     private final Set<String> received = ConcurrentHashMap.newKeySet();
@@ -54,7 +58,7 @@ class AppendOrderTest {
     }
 
     private boolean deliver(Object to, Object from) {
-        if (parted.contains(to.toString()) && parted.contains(from.toString())) {
+        if (parted.test(Set.of(to.toString(), from.toString()))) {
             throw new IllegalStateException("Cut off");
         }
         return true;
@@ -82,7 +86,7 @@ class AppendOrderTest {
                     () -> received.contains(node(group, slow).name() + " w0"));
             Leadership old = group.leadership();
 
-            parted = Set.of(node(group, leader).name(), node(group, rival).name());
+            parted = Set.of(node(group, leader).name(), node(group, rival).name())::equals;
             CompletableFuture<?> contested = old.append(TestGroup.entry("contested"));
             until(
                     "the slow one has it",
@@ -94,7 +98,7 @@ class AppendOrderTest {
 
             boolean acknowledged =
                     contested.handle((_, failure) -> failure == null).join();
-            parted = Set.of();
+            parted = _ -> false;
             group.write(1);
             boolean kept = group.machines[group.leader()].words().contains("contested");
             assertThat(acknowledged && !kept).as("acknowledged and lost").isFalse();
@@ -127,6 +131,31 @@ class AppendOrderTest {
             assertThat(append).matches(reply -> reply.state() != Future.State.SUCCESS);
             disks.mend();
             group.write(1);
+        }
+    }
+
+    /** As a leader it would hand them to a laggard, which would apply them. */
+    @Test
+    void aSnapshotLeavesNoEntryOfAnotherHistoryInTheLog() throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            int deposed = group.leader();
+            Leadership old = group.leadership();
+            parted = pair -> pair.contains(node(group, deposed).name());
+            for (int i = 0; i < 1000; i++) {
+                var _ = old.append(ByteBuffer.wrap("stale".getBytes(UTF_8)));
+            }
+            until("it is deposed", () -> group.leader() != deposed);
+            long first = group.write(100);
+            until("there is a snapshot", () -> group.hasSnapshotAfter(group.leader(), 0));
+            group.write(100);
+            until("the log's start is purged", () -> !group.canRead(group.leader(), first));
+
+            parted = _ -> false;
+            group.awaitAgreement();
+
+            assertThat(group.machines[deposed].restoredSnapshot).isTrue();
+            assertThat(group.canRead(deposed, first)).isFalse();
         }
     }
 
