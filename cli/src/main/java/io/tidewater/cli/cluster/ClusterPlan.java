@@ -23,12 +23,6 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
 
     private static final int DEFAULT_NODES = 10;
 
-    /** At their usual pace, polls and heartbeats alone would fill a crowded machine. */
-    private static final Map<String, String> WHEN_CROWDED = Map.of(
-            Settings.QUERY_HEAD_CHECK_INTERVAL.name(), "200ms",
-            Settings.CAPTURE_INTERVAL.name(), "500ms",
-            Settings.ELECTION_TIMEOUT.name(), "1500ms");
-
     public ClusterPlan {
         nodeCounts.forEach((role, count) -> {
             if (role == Role.SOURCE ? count != 1 && count != 3 : count < 1) {
@@ -70,10 +64,23 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
             };
             grow(nodes, role, count, base, dir);
         }
-        Map<String, String> fitted = new HashMap<>(JavaOptions.isCrowded(nodes.size()) ? WHEN_CROWDED : Map.of());
+        Map<String, String> fitted = new HashMap<>(paceFor(nodes.size()));
         fitted.putAll(settings);
         ClusterConfig config = ClusterConfig.generate(nodes, fitted);
         return outsideStore ? config.withSecrets(withOutsideKeys(config.secrets())) : config;
+    }
+
+    /** At their usual pace, polls and heartbeats alone would fill a crowded machine. */
+    private static Map<String, String> paceFor(int nodes) {
+        if (!JavaOptions.isCrowded(nodes)) {
+            return Map.of();
+        }
+        // Every read waits for about one interval, so the long one is only for machines that need it.
+        boolean packed = nodes >= 3 * Runtime.getRuntime().availableProcessors();
+        return Map.of(
+                Settings.QUERY_HEAD_CHECK_INTERVAL.name(), packed ? "200ms" : "40ms",
+                Settings.CAPTURE_INTERVAL.name(), "500ms",
+                Settings.ELECTION_TIMEOUT.name(), "1500ms");
     }
 
     /** Apply and query nodes hold nothing of their own, so they may be added freely. */
