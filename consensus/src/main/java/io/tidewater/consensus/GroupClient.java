@@ -60,7 +60,7 @@ public final class GroupClient implements AutoCloseable {
                             channels.call(asked.member(), rpc, request, Duration.ofNanos(left)), asked);
                 } catch (ExecutionException e) {
                     cause = asked.member().name() + ": " + e.getMessage();
-                    searchForLeader();
+                    searchForLeader(members);
                     Thread.sleep(searchEvery.dividedBy(2));
                 } catch (TimeoutException _) {
                     cause = asked.member().name() + " no longer leads";
@@ -82,16 +82,19 @@ public final class GroupClient implements AutoCloseable {
                 if (!leader.member().equals(asked.member())) {
                     throw e;
                 }
-                searchForLeader();
+                // A hundred clients that also asked a slow leader would keep it slow.
+                searchForLeader(members.stream()
+                        .filter(member -> !member.equals(asked.member()))
+                        .toList());
             }
         }
     }
 
-    private void searchForLeader() {
+    private void searchForLeader(List<NodeSpec> among) {
         long last = searchedAt.get();
         long now = System.nanoTime();
         if (now - last >= searchEvery.toNanos() && searchedAt.compareAndSet(last, now)) {
-            for (NodeSpec member : members) {
+            for (NodeSpec member : among) {
                 var _ = channels.status(member).thenAccept(status -> learn(member, status));
             }
         }

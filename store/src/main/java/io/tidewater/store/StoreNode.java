@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 /** One node of the built-in store. Every node serves S3 and holds bytes; the voters also replicate the namespace. */
 public final class StoreNode implements Node {
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+    /** So few deal with each other all the time, and need not be told who is slow. */
+    private static final int FEW_NODES = 8;
 
     private final NodeSpec self;
     private final int requiredCopies;
@@ -87,6 +90,7 @@ public final class StoreNode implements Node {
                 stopLater(Http.server("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, token))));
         this.s3Port = stopLater(Http.server("s3", self.host(), self.port(), tls, s3));
         this.heartbeat = resources.register(new Chore("heartbeat", HEARTBEAT, this::beat));
+        resources.register(new Chore("load report", HEARTBEAT, this::reportLoad));
         resources.register(new Chore("upkeep", Upkeep.PERIOD, upkeep::step));
     }
 
@@ -135,6 +139,15 @@ public final class StoreNode implements Node {
         if (!s3Port.isStarted() && peers.membership().members().size() >= requiredCopies) {
             LifeCycle.start(s3Port);
         }
+    }
+
+    private void reportLoad() throws IOException {
+        peers.avoid(
+                peers.membership().members().size() > FEW_NODES
+                        ? namespace
+                                .reportUploads(self.name(), disk.uploadsInProgress())
+                                .nodes()
+                        : Set.of());
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** Adds analysts step by step, until the dashboards' p99 passes a second. */
 public record Ramp(Duration step) implements Scenario {
-    private static final List<Integer> MULTIPLES = List.of(1, 2, 3, 4, 6, 8, 12, 16, 24, 32);
+    private static final List<Integer> MULTIPLES = List.of(1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 20, 24, 32);
     private static final double MAX_P99_MS = 1000;
     private static final Duration CONNECTING = Duration.ofSeconds(6);
 

@@ -116,6 +116,12 @@ public final class RowStore implements AutoCloseable {
                 .setCompressionOptions(owned(new CompressionOptions()).setMaxDictBytes(256 << 10))
                 .setTargetFileSizeBase(64 * MIB)
                 .setMaxSubcompactions(4)
+                // Each compaction of the first level rewrites the next one and keeps it from draining. Unless writes
+                // wait early, both grow until one compaction needs a third of the disk.
+                .setMaxCompactionBytes(256 * MIB)
+                .setLevel0FileNumCompactionTrigger(12)
+                .setLevel0SlowdownWritesTrigger(24)
+                .setLevel0StopWritesTrigger(40)
                 .setOptimizeFiltersForHits(true);
     }
 

@@ -20,8 +20,10 @@ public final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
     private static final Duration WRITE_PATIENCE = Duration.ofMillis(700);
     private static final Duration READ_PATIENCE = Duration.ofMillis(300);
-    /** Waiting this long for the last copy saves repairing it. */
-    private static final Duration LAST_COPY_GRACE = Duration.ofMillis(30);
+    /** Waiting for the last copy saves the namespace a repair. It gets half the time that the others took, within these bounds. */
+    private static final Duration MIN_GRACE = Duration.ofMillis(30);
+
+    private static final Duration MAX_GRACE = Duration.ofMillis(300);
 
     private static final int REMOTE_PIECE_BYTES = 1 << 20;
 
@@ -46,13 +48,15 @@ public final class Copies {
     public List<String> write(BlobId id, long size, ByteSource bytes, Progress progress) throws IOException {
         Disk.Draft draft = disk.draft(id, size, bytes);
         List<String> nodes = wellFirst(peers.membership().ranking(id));
+        long began = System.nanoTime();
         var attempts = new Attempts<>(nodes, (node, advanced) -> store(node, draft, advanced));
         try {
             nodes.stream().limit(Membership.COPIES).filter(peers::looksWell).forEach(_ -> attempts.startNext());
             if (!attempts.await(requiredCopies, WRITE_PATIENCE, progress::advance)) {
                 throw new IOException("Cannot store %d copies: %s".formatted(requiredCopies, attempts.failures()));
             }
-            attempts.linger(LAST_COPY_GRACE);
+            attempts.linger(Duration.ofNanos(
+                    Math.clamp((System.nanoTime() - began) / 2, MIN_GRACE.toNanos(), MAX_GRACE.toNanos())));
             return List.copyOf(attempts.successes().keySet());
         } finally {
             var _ = attempts.allFinished().whenCompleteAsync((_, _) -> remove(draft), diskThreads);

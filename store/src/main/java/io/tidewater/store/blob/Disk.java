@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -39,6 +40,7 @@ public final class Disk {
     private final FileStore volume;
     private final long reserveBytes;
     private final AtomicLong draftNumber = new AtomicLong();
+    private final AtomicInteger filling = new AtomicInteger();
     private final Set<BlobId> suspects = ConcurrentHashMap.newKeySet();
 
     /** @param reserveBytes left free, so that a full disk can still log the deletes that relieve it */
@@ -67,6 +69,11 @@ public final class Disk {
         }
     }
 
+    /** Files whose bytes are still arriving. */
+    public int uploadsInProgress() {
+        return filling.get();
+    }
+
     /** Writes an object's bytes and their checksums. */
     Draft draft(BlobId id, long size, ByteSource bytes) throws IOException {
         return draft(new Blob(id, size), file -> {
@@ -89,12 +96,15 @@ public final class Disk {
     private Draft draft(Blob blob, ByteSource fileBytes) throws IOException {
         requireRoom(blob.fileBytes());
         var draft = new Draft(blob, newDraftPath());
+        filling.incrementAndGet();
         try (FileChannel file = FileChannel.open(draft.file(), CREATE_NEW, WRITE)) {
             fileBytes.sendTo(new SteadyFile(file));
             return draft;
         } catch (IOException | RuntimeException e) {
             draft.close();
             throw e;
+        } finally {
+            filling.decrementAndGet();
         }
     }
 

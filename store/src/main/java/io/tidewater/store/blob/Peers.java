@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +44,7 @@ public final class Peers {
     private final String scheme;
     private final String token;
     private final Map<String, Health> health = new ConcurrentHashMap<>();
+    private volatile Set<String> swamped = Set.of();
     private volatile Membership membership = new Membership(0, List.of());
 
     public Peers(HttpClient http, String scheme, String token) {
@@ -67,11 +69,17 @@ public final class Peers {
         membership = latest;
     }
 
-    /** False for a node that has just been unreachable, or that has had requests and shown no sign of life. */
+    public void avoid(Set<String> nodes) {
+        swamped = nodes;
+    }
+
+    /** False for a node that is swamped, that has just been unreachable, or that has had requests and shown no sign of life. */
     boolean looksWell(String node) {
         Health peer = health(node);
         long now = System.nanoTime();
-        return now - peer.shunnedUntil >= 0 && (peer.inFlight.get() == 0 || now - peer.progressAt < QUIET_NANOS);
+        return !swamped.contains(node)
+                && now - peer.shunnedUntil >= 0
+                && (peer.inFlight.get() == 0 || now - peer.progressAt < QUIET_NANOS);
     }
 
     /** Completes when the node has checked and synced the file. */

@@ -29,6 +29,7 @@ final class Namespace {
     /** For each settled upload of an open generation, whether it got its name. */
     private final Map<BlobId, Boolean> settled = new HashMap<>();
 
+    private final Loads loads = new Loads();
     private Membership membership;
 
     Namespace(Image image) {
@@ -76,6 +77,7 @@ final class Namespace {
             case Query.Lookup(List<String> wanted) -> new Query.Found(keys.getAll(wanted));
             case Query.ListKeys request -> keys.list(request);
             case Query.Heartbeat _ -> membership;
+            case Query.Uploads uploads -> loads.report(uploads);
             case Query.Moves(String node, BlobId after, int limit) -> copies.moves(node, after, limit);
             case Query.Holdings(String node, BlobId after, int limit) -> copies.holdings(node, after, limit);
             case Query.Inspect request -> inspect(request);

@@ -52,6 +52,10 @@ public final class NamespaceClient implements AutoCloseable {
         return ask(new Query.Heartbeat(node), Membership.class);
     }
 
+    public Query.Swamped reportUploads(String node, int count) throws IOException {
+        return ask(new Query.Uploads(node, count), Query.Swamped.class);
+    }
+
     public Query.Page moves(String node, BlobId after, int limit) throws IOException {
         return ask(new Query.Moves(node, after, limit), Query.Page.class);
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable read of the namespace. */
@@ -25,6 +26,12 @@ public sealed interface Query {
 
     /** Tells the leader that the node is up. Answered with the {@link Membership}. */
     record Heartbeat(String node) implements Query {}
+
+    /** Tells the leader how many uploads a node is receiving. */
+    record Uploads(String node, int count) implements Query {}
+
+    /** The nodes that new copies should avoid for now. */
+    record Swamped(Set<String> nodes) {}
 
     /** The objects that a node must fetch or drop. */
     record Moves(String node, BlobId after, int limit) implements Query {}
