@@ -105,23 +105,21 @@ public final class RowStore implements AutoCloseable {
                 .setKeepLogFileNum(2);
     }
 
-    /**
-     * All levels below the first are compressed alike, so that files of rising keys move down without being rewritten.
-     * The bottom level's filters would outgrow the cache, so it has none.
-     */
+    /** The two top levels are rewritten often, and stay cheap. The bottom level's filters would outgrow the cache, so it has none. */
     private Options dense(Options options) {
         return options.setTableFormatConfig(
                         ((BlockBasedTableConfig) options.tableFormatConfig()).setBlockSize(16 << 10))
-                .setCompressionPerLevel(List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompressionPerLevel(List.of(
+                        CompressionType.LZ4_COMPRESSION,
+                        CompressionType.LZ4_COMPRESSION,
+                        CompressionType.ZSTD_COMPRESSION))
                 .setCompressionOptions(owned(new CompressionOptions()).setMaxDictBytes(256 << 10))
                 .setTargetFileSizeBase(64 * MIB)
                 .setMaxSubcompactions(4)
-                // Each compaction of the first level rewrites the next one and keeps it from draining. Unless writes
-                // wait early, both grow until one compaction needs a third of the disk.
-                .setMaxCompactionBytes(256 * MIB)
-                .setLevel0FileNumCompactionTrigger(12)
-                .setLevel0SlowdownWritesTrigger(24)
-                .setLevel0StopWritesTrigger(40)
+                // Level 0 spans all tables, so compacting it rewrites and locks the whole next level. Triggered by its
+                // count of files it would always come first, and that level would grow without end. By size they take
+                // turns.
+                .setLevel0FileNumCompactionTrigger(56)
                 .setOptimizeFiltersForHits(true);
     }
 

@@ -181,7 +181,8 @@ public final class Upkeep {
             repairs.increment();
         } catch (IOException e) {
             StoredObject object = placement.object();
-            if (object.holders().contains(self) && !disk.vouchFor(Blob.of(object))) {
+            // A file that has gone is no damage: its object may have been deleted since the placement was read.
+            if (object.holders().contains(self) && !disk.vouchFor(Blob.of(object)) && disk.hasFile(object.blob())) {
                 disk.suspect(object.blob());
                 unmended = "Its copy of %s is damaged, and cannot be mended yet. %s"
                         .formatted(object.key(), e.getMessage());

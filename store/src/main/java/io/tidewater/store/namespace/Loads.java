@@ -1,9 +1,9 @@
 package io.tidewater.store.namespace;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The leader's note of each node's uploads in progress. Placement gives all nodes equal shares, so the slowest of many falls
@@ -24,9 +24,7 @@ final class Loads {
                 .findFirst()
                 .orElseThrow();
         int limit = Math.max(SWAMPED_FLOOR, SWAMPED_TIMES_MEDIAN * median);
-        Set<String> nodes = uploads.keySet().stream()
-                .filter(node -> uploads.get(node) > limit)
-                .collect(Collectors.toSet());
-        return new Query.Swamped(nodes);
+        return new Query.Swamped(
+                Set.copyOf(Maps.filterValues(uploads, count -> count > limit).keySet()));
     }
 }
