@@ -22,7 +22,8 @@ import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Reads a backlog several times as fast as the stream can. Each of a few connections decodes another stretch of the log
- * from a temporary copy of the slot, and sends the result in bulk when its turn comes.
+ * from a temporary copy of the slot, and sends the result in bulk when its turn comes. One more slot, the scout, skips
+ * through the log ahead of them, and is what they copy.
  *
  * <p>A stretch holds the transactions whose commit starts in it, so the stretches in order are the stream. Decoding one
  * begins at the slot's restart point, which a long transaction holds back; stretches then grow, to keep the log from
@@ -34,7 +35,25 @@ final class CatchUp implements AutoCloseable {
     /** The plugin's message follows the row's number of fields and the field's length. */
     private static final int PAYLOAD_OFFSET = 6;
 
-    private record Lane(Link link, String slot) {}
+    /** A connection and its temporary slot. */
+    private record Lane(Link link, String slot) {
+        void copy(String original) {
+            link.update("SELECT pg_copy_logical_replication_slot(?::name, ?::name, true)", original, slot);
+        }
+
+        /** Fails if the slot is past the place. */
+        void skipTo(long place) {
+            if (link.test(
+                    "SELECT confirmed_flush_lsn - '0/0' <> ? FROM pg_replication_slots WHERE slot_name = ?",
+                    place,
+                    slot)) {
+                // One pass moves the restart point by only one step; a second takes it as far as it can go.
+                for (int pass = 0; pass < 2; pass++) {
+                    link.update("SELECT pg_replication_slot_advance(?::name, '0/0'::pg_lsn + ?)", slot, place);
+                }
+            }
+        }
+    }
 
     /** @param reread how much log before the stretch had to be read as well */
     private record Decoded(Lane lane, CopyOut rows, byte[] first, long reread) {}
@@ -47,6 +66,9 @@ final class CatchUp implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("postgres-catch-up-", 0).factory());
 
+    private final ExecutorService scouting = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("postgres-scout").factory());
+
     CatchUp(Link control, boolean binary, long stretchBytes) {
         this.control = control;
         this.binary = binary;
@@ -56,10 +78,11 @@ final class CatchUp implements AutoCloseable {
     /** Reads until little of the log is left. Meanwhile it moves the slot itself up to {@code confirmed}. */
     void readInto(MessageQueue queue, int lanes, Supplier<Link> connect, LongSupplier confirmed)
             throws SQLException, InterruptedException {
-        for (int i = 0; i <= lanes; i++) {
+        for (int i = 0; i < lanes + 2; i++) {
             links.add(connect.get());
         }
         links.subList(0, lanes).forEach(link -> idle.add(open(link)));
+        Lane scout = open(links.get(lanes));
         Deque<Future<Decoded>> decoding = new ArrayDeque<>();
         Future<?> advancing = CompletableFuture.completedFuture(null);
         long next = queue.lastCommit();
@@ -72,7 +95,7 @@ final class CatchUp implements AutoCloseable {
                 long size =
                         Math.min(Math.clamp(share, stretchBytes / 4, Math.max(stretchBytes, 2 * reread)), end - next);
                 size = end - next - size <= stretchBytes / 16 ? end - next : size;
-                decoding.add(decode(idle.remove(), next, next + size));
+                decoding.add(decode(scout, idle.remove(), next, next + size));
                 next += size;
             }
             if (decoding.isEmpty()) {
@@ -92,21 +115,24 @@ final class CatchUp implements AutoCloseable {
     private static Lane open(Link link) {
         // The result waits on the server for its turn, in memory as far as it fits.
         link.run("SET work_mem = '64MB'");
-        return new Lane(
-                link,
-                link.one(
-                        "SELECT slot_name FROM pg_copy_logical_replication_slot('@mirror@', ('@mirror@_' || pg_backend_pid())::name, true)",
-                        row -> row.getString(1)));
+        var lane = new Lane(link, link.one("SELECT '@mirror@_' || pg_backend_pid()", row -> row.getString(1)));
+        lane.copy(link.named("@mirror@"));
+        return lane;
     }
 
-    private Future<Decoded> decode(Lane lane, long from, long to) {
-        return threads.submit(() -> {
-            // One pass moves the restart point by only one step; a second takes it as far as it can go.
-            for (int pass = 0; pass < 2; pass++) {
-                lane.link().update("SELECT pg_replication_slot_advance(?::name, '0/0'::pg_lsn + ?)", lane.slot(), from);
-            }
-            long restart = lane.link()
+    /** Must be called for the stretches in their order. */
+    private Future<Decoded> decode(Lane scout, Lane lane, long from, long to) {
+        Future<Long> placed = scouting.submit(() -> {
+            scout.skipTo(from);
+            lane.link().update("SELECT pg_drop_replication_slot(?::name)", lane.slot());
+            lane.copy(scout.slot());
+            return lane.link()
                     .number("SELECT restart_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = ?", lane.slot());
+        });
+        // A failure shows when the next stretch asks for the same.
+        var _ = scouting.submit(() -> scout.skipTo(to));
+        return threads.submit(() -> {
+            long restart = Tasks.await(placed);
             CopyOut rows = lane.link().copies().copyOut(lane.link().named("""
                     COPY (SELECT data FROM pg_logical_slot_peek_binary_changes('%s', '%s', NULL,
                       'proto_version', '1', 'publication_names', '@mirror@', 'messages', 'true', 'binary', '%s')) TO STDOUT (FORMAT binary)
@@ -128,6 +154,7 @@ final class CatchUp implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+        scouting.shutdownNow();
         links.forEach(Link::cancelAndClose);
     }
 }

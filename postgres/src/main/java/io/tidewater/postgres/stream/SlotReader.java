@@ -144,13 +144,13 @@ public final class SlotReader implements AutoCloseable {
                                 .isPresent());
     }
 
-    /** One slot stays free for {@code verify}. */
+    /** One slot is for the scout, and one stays free for {@code verify}. */
     private int lanes(Link control) {
         return (int)
                 Math.min(
                         maxLanes,
                         control.number(
-                                "SELECT current_setting('max_replication_slots')::int - count(*) - 1 FROM pg_replication_slots"));
+                                "SELECT current_setting('max_replication_slots')::int - count(*) - 2 FROM pg_replication_slots"));
     }
 
     private void catchUp(Link control) throws SQLException, InterruptedException {
