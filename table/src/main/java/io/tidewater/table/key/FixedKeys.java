@@ -41,6 +41,11 @@ record FixedKeys(long[][] words) implements Keys {
     }
 
     @Override
+    public long lead(int row) {
+        return words[0][row];
+    }
+
+    @Override
     public long stepsTo(int row, Keys other, int otherRow) {
         long[][] otherWords = ((FixedKeys) other).words;
         int last = words.length - 1;

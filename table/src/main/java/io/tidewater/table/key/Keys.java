@@ -25,6 +25,9 @@ public sealed interface Keys permits FixedKeys, VariableKeys {
     /** Each key counted up by its number of {@link #stepsTo steps}. */
     Keys plus(int[] steps);
 
+    /** A number that never falls as keys rise, from the first eight bytes of the row's key. */
+    long lead(int row);
+
     Key key(int row);
 
     /** A well-mixed hash of the row's key, the same on every machine. */

@@ -32,6 +32,17 @@ record VariableKeys(BytesVector encoded) implements Keys {
     }
 
     @Override
+    public long lead(int row) {
+        int start = encoded.start(row);
+        byte[] data = encoded.data();
+        if (encoded.length(row) < Long.BYTES) {
+            data = Arrays.copyOf(Arrays.copyOfRange(data, start, encoded.end(row)), Long.BYTES);
+            start = 0;
+        }
+        return Words.bigLong(data, start) ^ Long.MIN_VALUE;
+    }
+
+    @Override
     public long stepsTo(int row, Keys other, int otherRow) {
         BytesVector theirs = ((VariableKeys) other).encoded;
         if (encoded.length(row) < Long.BYTES || encoded.length(row) != theirs.length(otherRow)) {
