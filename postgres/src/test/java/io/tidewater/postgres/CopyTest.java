@@ -3,12 +3,15 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.postgres.copy.CopyProgress;
+import io.tidewater.query.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -114,6 +117,48 @@ class CopyTest extends OnEachVersion {
         rig.sql("DELETE FROM bare WHERE ctid = '(0,1)'; INSERT INTO bare SELECT FROM generate_series(1, 2)");
 
         rig.assertDigestsMatch();
+    }
+
+    @Test
+    void aLongTransactionThatCreatedATableDoesNotKeepOthersFromCreatingOne() throws SQLException {
+        rig.start();
+        try (Connection slow = rig.connect()) {
+            slow.createStatement().execute("BEGIN; CREATE TABLE slow (id int); INSERT INTO slow VALUES (1)");
+            rig.sql(
+                    "SET lock_timeout = '5s'; CREATE TABLE quick (id int PRIMARY KEY); INSERT INTO quick VALUES (1)",
+                    "INSERT INTO quick VALUES (2)");
+            Eventually.until("the table has been tried twice", () -> {
+                Snapshot mirror = rig.published();
+                assertThat(mirror.tables()).noneMatch(table -> MirrorRig.isReadable(mirror, table));
+                return mirror.tables().stream().anyMatch(table -> table.id() > 2);
+            });
+            rig.sql("DELETE FROM quick WHERE id = 1");
+            slow.createStatement().execute("COMMIT");
+        }
+        rig.sql("INSERT INTO quick VALUES (3)");
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void preparedAndUnflushedCommitsInALatin1DatabaseAreMirrored(@TempDir Path folder) throws Exception {
+        try (var latin = new MirrorRig(postgres, folder, "ENCODING LATIN1 TEMPLATE template0")) {
+            latin.sql(
+                    "CREATE TYPE größe AS ENUM ('groß'); CREATE TABLE café (clé text PRIMARY KEY, g größe, j jsonb)",
+                    "INSERT INTO café VALUES ('é', 'groß', '[\"ñ\"]')");
+            latin.start();
+            latin.sql(
+                    "BEGIN; INSERT INTO café VALUES ('undone'); PREPARE TRANSACTION 'undone'",
+                    "BEGIN; UPDATE café SET clé = 'è'; PREPARE TRANSACTION 'kept'",
+                    "SET synchronous_commit = off; INSERT INTO café VALUES ('ü', 'groß', '\"ÿ\"')");
+            latin.assertMirrored();
+            latin.sql("ROLLBACK PREPARED 'undone'", "COMMIT PREPARED 'kept'");
+            latin.sql(
+                    "ALTER TABLE café ADD née text DEFAULT 'à', ADD a text[]",
+                    "UPDATE café SET a = '{ö}' WHERE clé = 'ü'");
+
+            latin.assertMirrored();
+        }
     }
 
     /** Returns the table's id in the mirror. */

@@ -65,9 +65,9 @@ final class MirrorRig implements AutoCloseable {
     private Connection connection;
     private Node node;
 
-    MirrorRig(TestPostgres postgres, Path folder) throws SQLException {
+    MirrorRig(TestPostgres postgres, Path folder, String... databaseOptions) throws SQLException {
         this.postgres = postgres;
-        this.database = postgres.createDatabase();
+        this.database = postgres.createDatabase(databaseOptions);
         this.folder = folder;
         this.config = ClusterConfig.generate(
                 TestNodes.onLoopback(Role.CAPTURE, 1, folder),

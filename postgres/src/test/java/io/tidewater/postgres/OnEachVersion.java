@@ -28,7 +28,8 @@ abstract class OnEachVersion {
 
     @BeforeParameterizedClassInvocation
     static void startPostgres(int version) {
-        postgres = TestPostgres.start(version, "logical_decoding_work_mem = 64kB", "min_wal_size = 32MB");
+        postgres = TestPostgres.start(
+                version, "logical_decoding_work_mem = 64kB", "min_wal_size = 32MB", "max_prepared_transactions = 2");
     }
 
     @AfterParameterizedClassInvocation

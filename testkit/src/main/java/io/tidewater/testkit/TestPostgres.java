@@ -93,9 +93,9 @@ public final class TestPostgres implements AutoCloseable {
     }
 
     /** Creates an empty database and returns its name. */
-    public String createDatabase() {
+    public String createDatabase(String... options) {
         String name = "test_" + databases.incrementAndGet();
-        client("psql", "-X", "-c", "CREATE DATABASE " + name, url("postgres"));
+        client("psql", "-X", "-c", "CREATE DATABASE " + name + " " + String.join(" ", options), url("postgres"));
         return name;
     }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.Future;
  * changes, so the snapshot must.
  */
 final class CopyJob {
-    private static final long QUEUED_BYTES_PER_WORKER = 5 << 20;
+    private static final long QUEUED_BYTES_PER_WORKER = 12 << 20;
     private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 32;
     private static final Duration WRITER_POLL = Duration.ofMillis(20);
     private static final String WRITERS = """
@@ -112,7 +112,11 @@ final class CopyJob {
 
     private Plan makePlan() {
         SourceTable source = table.source();
-        awaitWriters(link, source);
+        long[] leafOids = source.leaves().stream().mapToLong(Long::longValue).toArray();
+        if (link.test("SELECT bool_or(NOT @mirror@.is_published(leaf::oid)) FROM unnest(?::bigint[]) leaf", leafOids)) {
+            throw new Outdated();
+        }
+        awaitWriters(link, leafOids);
         // The lock comes before the snapshot, which would see a table that was rewritten after it as empty.
         String name = link
                 .query(
@@ -141,8 +145,7 @@ final class CopyJob {
                         : Optional.empty());
     }
 
-    private static void awaitWriters(Link link, SourceTable source) {
-        long[] leaves = source.leaves().stream().mapToLong(Long::longValue).toArray();
+    private static void awaitWriters(Link link, long[] leaves) {
         Set<String> writers = new HashSet<>(link.query(WRITERS, row -> row.getString(1), leaves));
         while (!writers.isEmpty()) {
             Environment.SYSTEM.sleep(WRITER_POLL);

@@ -2,8 +2,10 @@ package io.tidewater.postgres.database;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
+import com.google.common.primitives.Longs;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Settings;
@@ -24,6 +26,9 @@ public final class Installation {
 
     /** A wait for an exclusive lock holds up the table's other users, so it is kept short and repeated. */
     static final String SHORT_LOCK_WAITS = "SET lock_timeout = '1s'";
+
+    /** Each description holds a lock until its commit, and PostgreSQL has room for a few thousand. */
+    private static final int TABLES_PER_COMMIT = 100;
 
     private Installation() {}
 
@@ -136,7 +141,7 @@ public final class Installation {
     }
 
     /**
-     * Prepares the tables one by one, and then writes their descriptions to the log in one transaction.
+     * Prepares the tables one by one, and then writes their descriptions to the log.
      *
      * @param complete whether they are all tables, which the log is then told too
      */
@@ -147,16 +152,16 @@ public final class Installation {
                     () -> link.update("SELECT @mirror@.prepare(?::oid)", table),
                     () -> onWait.accept(link.one("SELECT ?::oid::regclass::text", row -> row.getString(1), table)));
         }
-        untilLocked(
-                () -> link.update(
-                        """
-                        SELECT CASE WHEN ? THEN @mirror@.emit('{"kind": "listed"}') END
-                        FROM (SELECT count(@mirror@.announce(id::oid)) AS tables FROM unnest(?::bigint[]) id) announced
-                        WHERE tables >= 0
-                        """,
-                        complete,
-                        tables.stream().mapToLong(Long::longValue).toArray()),
-                () -> onWait.accept("a table"));
+        for (List<Long> some : Iterables.partition(tables, TABLES_PER_COMMIT)) {
+            untilLocked(
+                    () -> link.update(
+                            "SELECT count(@mirror@.announce(id::oid)) FROM unnest(?::bigint[]) id",
+                            Longs.toArray(some)),
+                    () -> onWait.accept("a table"));
+        }
+        if (complete) {
+            link.update("SELECT @mirror@.emit('{\"kind\": \"listed\"}')");
+        }
     }
 
     /** Removes everything, and gives tables their former replica identity. Returns false if nothing was there. */

@@ -198,6 +198,19 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- Changing the publication locks it until the commit. Without this, one long transaction that created a table would
+-- keep everyone else from creating one.
+CREATE OR REPLACE FUNCTION @mirror@.lock_publication(patiently boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE id bigint := hashtextextended('@mirror@', 1);
+BEGIN
+  IF patiently THEN PERFORM pg_advisory_xact_lock(id); END IF;
+  FOR attempt IN 1..30 LOOP
+    IF pg_try_advisory_xact_lock(id) THEN RETURN true; END IF;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+  RETURN false;
+END $$;
+
 -- Brings a table and its partitions in line with the settings: publication, replica identity and guard.
 CREATE OR REPLACE FUNCTION @mirror@.prepare(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -233,7 +246,10 @@ BEGIN
     END IF;
     -- A table in a schema that is out of reach cannot even be named.
     IF part.holds_rows AND wanted <> part.published AND has_schema_privilege(part.relnamespace, 'USAGE') THEN
-      EXECUTE format('ALTER PUBLICATION @mirror@ %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, part.name);
+      -- A table that cannot be added now waits for a copy, which asks again. A partition would cost a copy of all others.
+      IF @mirror@.lock_publication(NOT wanted OR part.oid <> root) THEN
+        EXECUTE format('ALTER PUBLICATION @mirror@ %s TABLE ONLY %s', CASE WHEN wanted THEN 'ADD' ELSE 'DROP' END, part.name);
+      END IF;
       -- If the mirror has this table already, it has missed its changes.
       PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', part.oid::bigint)) WHERE wanted;
     END IF;
@@ -309,7 +325,8 @@ BEGIN
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
     -- Only under an exclusive lock is a table sure to be still empty at the commit.
     'empty_leaves', ARRAY(SELECT relation::bigint FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid()
-      AND CASE WHEN mode = 'AccessExclusiveLock' AND relation = ANY (leaves) THEN pg_relation_size(relation) = 0 END)));
+      AND CASE WHEN mode = 'AccessExclusiveLock' AND relation = ANY (leaves)
+        THEN pg_relation_size(relation) = 0 AND @mirror@.is_published(relation) END)));
 END $$;
 
 -- Announces tables, the tables that inherit from them and those that they are partitions of.
