@@ -161,6 +161,20 @@ class CopyTest extends OnEachVersion {
         }
     }
 
+    @Test
+    void theDatabasesOwnTimeLimitsDoNotEndACopy() {
+        rig.sql(LOG_TABLE);
+        rig.sql("ALTER DATABASE %s SET %s = '500ms'"
+                .formatted(
+                        rig.query("SELECT current_database()").getFirst(),
+                        version >= 17 ? "transaction_timeout" : "idle_in_transaction_session_timeout"));
+        rig.set("source.copy_rate", "20000");
+        rig.start();
+
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("copied_rows_total").orElseThrow()).isGreaterThan(ROWS - 1000);
+    }
+
     /** Returns the table's id in the mirror. */
     private int crashDuringCopy() throws IOException {
         rig.sql(LOG_TABLE, "VACUUM \"log?\"");

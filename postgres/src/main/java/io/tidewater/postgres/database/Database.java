@@ -24,7 +24,8 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
             SET search_path = pg_catalog; SET row_security = off; SET standard_conforming_strings = on; SET jit = off;
             SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
             SET idle_session_timeout = 0; SET synchronous_commit = local; SET client_min_messages = warning;
-            SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off""";
+            SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
+            SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('server_version_num')::int >= 170000""";
 
     public static Database of(ClusterConfig config) {
         String secret = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
