@@ -44,6 +44,7 @@ rows proves the test right. Any doubt starts the table over. The price is one co
 | PostgreSQL did not shut down while the store was out. | A WAL sender waits until everything is confirmed, and our reader kept answering. | Losing the ticking connection closes the reader. |
 | A slot that was copied to a standby without its log stopped capture for good. | PostgreSQL does not mark it as lost. | Error `58P01` counts as a lost slot. |
 | A new copy held all log until its end, so the limit that took one slot would take the next. | Only published commits were confirmed. | A crash starts that copy over anyway, so it confirms what it has read. |
+| With a frozen primary first in the URL, capture never reached the promoted standby, and `status` said nothing for 30 s. | The frozen host accepted the connection, and the one time limit covered all hosts. | Each host gets its own limit, and silence is reported after 5 s. |
 | On 18 every failover cost a copy. | The slot was not marked `failover`. | It is now, also when 0.1.0 made it. |
 | Reading your writes by `pg_current_wal_lsn()` would be stale once the log had gone back (found by reading). | Positions are then the LSN plus a constant. | `current_position()`. Padding the log instead would have sent junk to every other reader of it. |
 

@@ -38,7 +38,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private static final int TICKS_PER_LOOK_AT_PRIVILEGES = 10;
 
     /** What the database last said. */
-    record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach) {}
+    record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach, long nanoTime) {}
 
     private final Links links;
     private final Runnable onFailure;
@@ -126,7 +126,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                                 row -> row.getLong(1))
                         .forEach(this::announce);
                 long endOfLog = Slot.endOfLog(link);
-                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing));
+                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing, System.nanoTime()));
                 if (tickWanted.tryAcquire(TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
                     tickWanted.drainPermits();
                 } else if (canMarkRestarts) {

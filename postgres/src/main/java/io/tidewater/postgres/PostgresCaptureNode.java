@@ -12,6 +12,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.database.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class PostgresCaptureNode implements Node {
     private static final double WARNING_SHARE = 0.75;
 
     private static final int MAX_TABLES_NAMED = 10;
+    private static final Duration NOTABLE_SILENCE = Duration.ofSeconds(5);
 
     private final NodeContext context;
     private final PostgresSource source;
@@ -90,6 +92,10 @@ public final class PostgresCaptureNode implements Node {
 
     private List<String> warnings(Housekeeper.Health health, long backlog) {
         List<String> warnings = new ArrayList<>();
+        Duration silence = Duration.ofNanos(System.nanoTime() - health.nanoTime());
+        if (silence.compareTo(NOTABLE_SILENCE) > 0) {
+            warnings.add("PostgreSQL has not answered for %d s.".formatted(silence.toSeconds()));
+        }
         long bound = Installation.maxBacklog(context.config());
         if (backlog > WARNING_SHARE * bound) {
             warnings.add("PostgreSQL holds %d MB of log for the mirror, and source.max_backlog is %d MB. %s"

@@ -10,6 +10,8 @@ import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -191,6 +193,20 @@ class HistoryTest {
         rig.store.follow((verb, key) -> FaultyStore.Fault.NONE);
 
         rig.assertMirrored();
+    }
+
+    @Test
+    void aFrozenHostDoesNotHideTheNext() throws Exception {
+        rig.stopCapture();
+        try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            rig.set(
+                    "source.url",
+                    rig.url().replace("@", "@127.0.0.1:%d,".formatted(frozen.getLocalPort())) + "?connect_timeout=2");
+            rig.sql("DELETE FROM t WHERE id > 500");
+            rig.startCapture();
+
+            rig.assertMirrored();
+        }
     }
 
     /** Capture then has both addresses. */

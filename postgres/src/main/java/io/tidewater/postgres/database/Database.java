@@ -8,6 +8,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
@@ -26,6 +27,8 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
             SET idle_session_timeout = 0; SET synchronous_commit = local; SET client_min_messages = warning;
             SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
             SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('server_version_num')::int >= 170000""";
+
+    private static final String LOGIN_SECONDS = "10";
 
     public static Database of(ClusterConfig config) {
         String secret = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
@@ -50,13 +53,17 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
 
     Link connect(Map<String, String> driverOptions) {
         var properties = new Properties();
-        properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "loginTimeout", "30"));
-
+        // The driver remembers for so long which hosts failed, unless no other is left.
+        properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "hostRecheckSeconds", "600"));
         properties.putAll(driverOptions);
+        int patience = Integer.parseInt(properties.getProperty("socketTimeout", "0"));
+        // A frozen host accepts connections, and would keep the driver from ever trying the next.
+        properties.setProperty("socketTimeout", url.properties().getOrDefault("connectTimeout", LOGIN_SECONDS));
         try {
             var link = new Link(DriverManager.getConnection(url.jdbcUrl(), properties), name);
             try {
                 link.run(SESSION);
+                link.limitSilence(Duration.ofSeconds(patience));
             } catch (RuntimeException e) {
                 link.close();
                 throw e;

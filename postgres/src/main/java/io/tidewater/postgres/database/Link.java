@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,15 @@ public final class Link implements AutoCloseable {
 
     public CopyManager copies() throws SQLException {
         return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    /** Makes a call fail if the server sends nothing for so long. Zero means no limit. */
+    void limitSilence(Duration patience) {
+        try {
+            connection.setNetworkTimeout(Runnable::run, Math.toIntExact(patience.toMillis()));
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
     }
 
     boolean isClosed() {

@@ -87,7 +87,7 @@ public final class KeyOrder {
             to = from;
             from = sorted;
         }
-        if (from != order) {
+        if (!from.equals(order)) {
             copy(from, runEnds[0], runEnds[1], order, runEnds[0]);
         }
     }
