@@ -75,20 +75,17 @@ public final class KeyOrder {
     }
 
     private static void mergeRuns(Keys keys, int[] order, int[] runEnds, int count, int[] spare) {
-        int[] from = order;
-        int[] to = spare;
+        boolean inSpare = false;
         for (int runs = count; runs > 1; runs = (runs + 1) / 2) {
             for (int run = 0; run < runs; run += 2) {
                 int end = runEnds[Math.min(run + 2, runs)];
-                merge(keys, from, runEnds[run], runEnds[run + 1], end, to);
+                merge(keys, inSpare ? spare : order, runEnds[run], runEnds[run + 1], end, inSpare ? order : spare);
                 runEnds[run / 2 + 1] = end;
             }
-            int[] sorted = to;
-            to = from;
-            from = sorted;
+            inSpare = !inSpare;
         }
-        if (!from.equals(order)) {
-            copy(from, runEnds[0], runEnds[1], order, runEnds[0]);
+        if (inSpare) {
+            copy(spare, runEnds[0], runEnds[1], order, runEnds[0]);
         }
     }
 
