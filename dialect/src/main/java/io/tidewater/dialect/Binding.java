@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public record Binding(List<@Nullable Object> parameters, List<ScanBounds> scans) {
 
     /**
-     * The rows that a scan may leave out. The SQL checks everything again, so a scan may ignore both, but it may use
-     * {@code topN} only together with {@code filter}.
+     * The rows that a scan may leave out. Unless its table {@linkplain Catalog#appliesFilters applies filters}, the SQL checks
+     * everything again. A scan may ignore {@code topN}, and may use it only together with {@code filter}.
      */
     public record ScanBounds(Filter filter, @Nullable TopN topN) {}
 }

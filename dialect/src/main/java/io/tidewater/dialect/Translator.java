@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.pushdown.ExactConditions;
 import io.tidewater.dialect.analysis.Analysis;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
@@ -27,17 +28,16 @@ public final class Translator {
      */
     public static Translation translate(String sql, List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
         try {
-            return translate(Analysis.of(Parser.query(sql), parameterOids, zone, catalog));
+            return translate(Analysis.of(Parser.query(sql), parameterOids, zone, catalog), catalog);
         } catch (StackOverflowError e) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", e);
         }
     }
 
-    private static Translation translate(Analysis.Result query) {
-        var writer = new PlanWriter();
+    private static Translation translate(Analysis.Result query, Catalog catalog) { var exact = new ExactConditions(catalog); var writer = new PlanWriter(exact::takeFrom);
         String sql = writer.whole(query.plan());
         List<Plan.Scan> scans = writer.scans();
-        List<ScanHints> hints = Pushdown.of(query.plan(), scans);
+        List<ScanHints> hints = Pushdown.of(query.plan(), scans); exact.addTo(scans, hints);
         List<ScanPlan> scanPlans = IntStream.range(0, scans.size())
                 .mapToObj(i -> new ScanPlan(
                         i,

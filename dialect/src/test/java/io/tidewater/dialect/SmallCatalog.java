@@ -32,7 +32,9 @@ final class SmallCatalog implements Catalog {
                 : Optional.empty();
     }
 
-    @Override
+    @Override public boolean appliesFilters(Relation.Table table) { return true; }
+
+@Override
     public List<CatalogFunction> functions(String name) {
         return switch (name) {
             case "setting" -> List.of(new CatalogFunction.Hosted(List.of(SqlType.TEXT), SqlType.TEXT));

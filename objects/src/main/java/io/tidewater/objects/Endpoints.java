@@ -1,5 +1,6 @@
 package io.tidewater.objects;
 
+import java.util.function.BiFunction;
 import com.google.common.base.Suppliers;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -38,14 +39,13 @@ final class Endpoints implements AutoCloseable {
     private final List<Endpoint> all;
 
     private static final class Endpoint {
-        final Supplier<S3Client> client;
+        final AbsentKeys absentKeys; final Supplier<S3Client> client;
         final AtomicInteger inFlight = new AtomicInteger();
         volatile long lastProgress = System.nanoTime();
         volatile long shunnedUntil = System.nanoTime();
         volatile boolean suspect;
 
-        Endpoint(Supplier<S3Client> client) {
-            this.client = Suppliers.memoize(client::get);
+        Endpoint(SdkHttpClient http, Function<SdkHttpClient, S3Client> client) { absentKeys = new AbsentKeys(http); this.client = Suppliers.memoize(() -> client.apply(absentKeys));
         }
 
         /** One request at a time finds out whether a suspect has come back. */
@@ -63,20 +63,20 @@ final class Endpoints implements AutoCloseable {
                 .socketTimeout(location.endpoints().size() > 1 ? SILENCE_WITH_ALTERNATIVES : SILENCE_ALONE)
                 .build());
         all = location.endpoints().isEmpty()
-                ? List.of(new Endpoint(() -> client(location, null, credentials)))
+                ? List.of(new Endpoint(http, via -> client(via, location, null, credentials)))
                 : location.endpoints().stream()
-                        .map(uri -> new Endpoint(() -> client(location, uri, credentials)))
+                        .map(uri -> new Endpoint(http, via -> client(via, location, uri, credentials)))
                         .toList();
     }
 
-    <T> T call(Function<S3Client, T> request) {
+    <T> T call(BiFunction<S3Client, AbsentKeys, T> request) {
         Endpoint endpoint = choose();
         if (endpoint.inFlight.getAndIncrement() == 0) {
             endpoint.lastProgress = System.nanoTime();
         }
         boolean failed = false;
         try {
-            return request.apply(endpoint.client.get());
+            return request.apply(endpoint.client.get(), endpoint.absentKeys);
         } catch (SdkClientException | UncheckedIOException | S3Exception e) {
             failed = !(e instanceof S3Exception refusal) || refusal.statusCode() >= 500;
             throw e;
@@ -105,9 +105,9 @@ final class Endpoints implements AutoCloseable {
         return all.get(start);
     }
 
-    private S3Client client(S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
+    private static S3Client client(SdkHttpClient http, S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
         return S3Client.builder()
-                .httpClient(new AbsentKeys(http))
+                .httpClient(http)
                 .region(Region.of(location.region()))
                 .credentialsProvider(credentials)
                 .endpointOverride(endpoint)

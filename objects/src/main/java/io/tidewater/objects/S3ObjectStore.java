@@ -1,5 +1,6 @@
 package io.tidewater.objects;
 
+import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -109,7 +110,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return call("GET " + key, client -> fetch(client, key, null));
+        return call("GET " + key, (client, absentKeys) -> { try { return absentKeys.askAgain(key).map(AbsentKeys.Answer::object).orElseGet(() -> ScopedValue.where(AbsentKeys.WANTED, key).call(() -> fetch(client, key, null))); } catch (IOException e) { throw new UncheckedIOException(e); } });
     }
 
     @Override
@@ -223,7 +224,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         }
     }
 
-    private <T> T call(String what, Function<S3Client, T> request) {
+    private <T> T call(String what, Function<S3Client, T> request) { return call(what, (client, _) -> request.apply(client)); }
+
+private <T> T call(String what, BiFunction<S3Client, AbsentKeys, T> request) {
         requests.increment();
         try {
             return endpoints.call(request);

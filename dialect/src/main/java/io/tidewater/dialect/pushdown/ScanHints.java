@@ -1,5 +1,7 @@
 package io.tidewater.dialect.pushdown;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Evaluator;
@@ -22,7 +24,7 @@ public final class ScanHints {
     private record Limit(SortKey key, Expr rows, Expr offset) {}
 
     private final Plan.Scan scan;
-    private final List<Entry> entries = new ArrayList<>();
+    private final Set<Entry> entries = new LinkedHashSet<>();
     private final List<SemiJoin> semiJoins = new ArrayList<>();
     private @Nullable Limit limit;
 

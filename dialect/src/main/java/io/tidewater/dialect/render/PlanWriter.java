@@ -1,5 +1,6 @@
 package io.tidewater.dialect.render;
 
+import java.util.function.BiFunction;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
@@ -29,7 +30,12 @@ public final class PlanWriter {
     private final List<Plan.Scan> scans = new ArrayList<>();
     private final OuterValues outerValues = new OuterValues();
 
-    /** The query with all its outputs, in order. */
+    private final BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine;
+
+/** @param leftToEngine given a FROM and its WHERE, returns the conjuncts that no scan takes over */
+public PlanWriter(BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) { this.leftToEngine = leftToEngine; }
+
+/** The query with all its outputs, in order. */
     public String whole(Plan.Select query) {
         query.slots().forEach(this::use);
         return query(query);
@@ -127,7 +133,7 @@ public final class PlanWriter {
     }
 
     private String rows(Plan from, List<Expr> where) {
-        String condition = clause(" WHERE ", expressions.list(where, " AND "));
+        String condition = clause(" WHERE ", expressions.list(leftToEngine.apply(from, where), " AND "));
         return from.equals(Plan.Values.ONE_ROW) ? condition : " FROM " + item(from) + condition;
     }
 

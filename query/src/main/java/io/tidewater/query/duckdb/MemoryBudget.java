@@ -1,5 +1,6 @@
 package io.tidewater.query.duckdb;
 
+import java.util.Arrays;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -24,22 +25,12 @@ public final class MemoryBudget {
     /** The size of DuckDB's pages. Smaller blocks are not counted, and only larger ones are refused. */
     static final int PAGE_BYTES = 256 << 10;
 
-    private static final Logger LOG = LoggerFactory.getLogger(MemoryBudget.class);
-
-    // An allocator starts with pointers to the first three of these functions.
-    private static final int ALLOCATE = 0;
-    private static final int FREE = 1;
-    private static final int REALLOCATE = 2;
-    private static final int DEFAULT_ALLOCATOR = 3;
-    private static final int ALLOCATOR_OF_CONTEXT = 4;
-    private static final List<MemorySegment> FUNCTIONS = findFunctions();
+    
 
     /** For the strings that belong to no database: those of results, of some operators and of our callbacks. */
     public static final MemoryBudget SHARED = new MemoryBudget(0);
 
-    static {
-        if (!FUNCTIONS.isEmpty()) {
-            SHARED.bound(Api.call(FUNCTIONS.get(DEFAULT_ALLOCATOR), 0, 0));
+    static { if (HiddenApi.isAvailable()) { SHARED.bound(HiddenApi.DEFAULT_ALLOCATOR.call(0, 0, 0, 0));
         }
     }
 
@@ -60,8 +51,7 @@ public final class MemoryBudget {
 
     /** To be called once for a database, before it runs a query. A connection's first word is its context. */
     void boundDatabaseOf(DuckConnection connection) {
-        if (!FUNCTIONS.isEmpty()) {
-            bound(Api.call(FUNCTIONS.get(ALLOCATOR_OF_CONTEXT), Api.MEMORY.get(JAVA_LONG, connection.handle()), 0));
+        if (HiddenApi.isAvailable()) { bound(HiddenApi.ALLOCATOR_OF_CONTEXT.call(Api.MEMORY.get(JAVA_LONG, connection.handle()), 0, 0, 0));
         }
     }
 
@@ -79,16 +69,16 @@ public final class MemoryBudget {
     }
 
     long allocate(long state, long size) {
-        return admits(size) ? settle(Api.call(FUNCTIONS.get(ALLOCATE), state, size), size) : 0;
+        return admits(size) ? settle(HiddenApi.DEFAULT_ALLOCATE.call(state, size, 0, 0), size) : 0;
     }
 
     long free(long state, long block, long size) {
         forget(size);
-        return Api.call(FUNCTIONS.get(FREE), state, block, size, 0);
+        return HiddenApi.DEFAULT_FREE.call( state, block, size, 0);
     }
 
     long reallocate(long state, long block, long oldSize, long size) {
-        long moved = admits(size) ? settle(Api.call(FUNCTIONS.get(REALLOCATE), state, block, oldSize, size), size) : 0;
+        long moved = admits(size) ? settle(HiddenApi.DEFAULT_REALLOCATE.call( state, block, oldSize, size), size) : 0;
         forget(moved == 0 ? 0 : oldSize);
         return moved;
     }
@@ -111,30 +101,17 @@ public final class MemoryBudget {
         }
     }
 
-    private void bound(long allocator) {
+    /** An allocator starts with its three functions. */
+private void bound(long allocator) {
         MemorySegment pointers = Api.MEMORY.asSlice(allocator, 3 * Long.BYTES);
-        List<MemorySegment> found =
-                pointers.elements(ADDRESS).map(word -> word.get(ADDRESS, 0)).toList();
-        if (!found.equals(FUNCTIONS.subList(0, 3))) {
+        long[] expected = {HiddenApi.DEFAULT_ALLOCATE.address(), HiddenApi.DEFAULT_FREE.address(), HiddenApi.DEFAULT_REALLOCATE.address()}; if (!Arrays.equals(pointers.toArray(JAVA_LONG), expected)) {
             throw new IllegalStateException("This release of DuckDB has another kind of allocator");
         }
         MethodHandles.Lookup lookup = MethodHandles.lookup();
-        pointers.setAtIndex(JAVA_LONG, ALLOCATE, Callbacks.stub(lookup, this, "allocate", 2));
-        pointers.setAtIndex(JAVA_LONG, FREE, Callbacks.stub(lookup, this, "free", 3));
-        pointers.setAtIndex(JAVA_LONG, REALLOCATE, Callbacks.stub(lookup, this, "reallocate", 4));
+        pointers.setAtIndex(JAVA_LONG, 0, Callbacks.stub(lookup, this, "allocate", 2));
+        pointers.setAtIndex(JAVA_LONG, 1, Callbacks.stub(lookup, this, "free", 3));
+        pointers.setAtIndex(JAVA_LONG, 2, Callbacks.stub(lookup, this, "reallocate", 4));
     }
 
-    private static List<MemorySegment> findFunctions() {
-        try {
-            return HiddenSymbols.find(
-                    "_ZN6duckdb9Allocator15DefaultAllocateEPNS_20PrivateAllocatorDataEm",
-                    "_ZN6duckdb9Allocator11DefaultFreeEPNS_20PrivateAllocatorDataEPhm",
-                    "_ZN6duckdb9Allocator17DefaultReallocateEPNS_20PrivateAllocatorDataEPhmm",
-                    "_ZN6duckdb9Allocator16DefaultAllocatorEv",
-                    "_ZN6duckdb9Allocator3GetERNS_13ClientContextE");
-        } catch (IOException e) {
-            LOG.warn("On this system a query on large values can exhaust the node's memory: {}", e.toString());
-            return List.of();
-        }
-    }
+    
 }

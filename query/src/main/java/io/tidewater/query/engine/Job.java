@@ -1,5 +1,6 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.query.cache.BoundedCache.Weighed;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.query.scan.Scan;
 import java.util.List;
@@ -17,4 +18,4 @@ public record Job(
         List<? extends @Nullable Object> parameters,
         List<ScanPlan> plans,
         Supplier<List<Scan>> scans,
-        @Nullable Object inputs) {}
+        @Nullable Weighed inputs) {}

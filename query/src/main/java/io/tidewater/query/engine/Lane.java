@@ -28,7 +28,7 @@ final class Lane implements AutoCloseable {
             "allow_community_extensions", "false",
             "allow_persistent_secrets", "false");
 
-    private final DuckDatabase database;
+    private final DuckDatabase database; private final long spareBytes;
 
     private final Deque<PlanCache> idle = new ArrayDeque<>();
     private boolean closed;
@@ -38,10 +38,9 @@ final class Lane implements AutoCloseable {
         return new Lane(
                 Map.of("threads", "1", "memory_limit", limits.quickBytes() + "B", "temp_directory", ""),
                 0,
-                limits.quickBytes() + limits.stringBytes());
-    }
+                limits.quickBytes() + limits.stringBytes(), limits.quickBytes() / 8); }
 
-    static Lane heavy(EngineLimits limits) {
+ static Lane heavy(EngineLimits limits) {
         try {
             Files.createDirectories(limits.spillDirectory());
             MoreFiles.deleteDirectoryContents(limits.spillDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -59,23 +58,17 @@ final class Lane implements AutoCloseable {
                 "true",
                 "preserve_insertion_order",
                 "false");
-        return new Lane(options, limits.spillBytes(), limits.heavyBytes() + limits.stringBytes());
+        return new Lane(options, limits.spillBytes(), limits.heavyBytes() + limits.stringBytes(), Long.MIN_VALUE);
     }
 
-    private Lane(Map<String, String> options, long spillBytes, long hardLimitBytes) {
+    private Lane(Map<String, String> options, long spillBytes, long hardLimitBytes, long spareBytes) { this.spareBytes = spareBytes;
 
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
         // The instance stores nothing that one query's internal error could damage for the others.
         all.put("disable_database_invalidation", "true");
         database = new DuckDatabase(all, hardLimitBytes);
-        for (JavaFunction function : Engine.functions()) {
-            database.register(new ScalarFunction(
-                    function.name(),
-                    function.parameters().stream().map(Lane::duckType).toList(),
-                    duckType(function.result()),
-                    (arguments, result) -> apply(function, arguments, result)));
-        }
+        Engine.functions().forEach(function -> database.register(JavaCalls.of(function)));
         try (DuckConnection connection = database.connect()) {
             Engine.setUp().forEach(connection::run);
             // DuckDB accepts this one among the options, and then ignores it.
@@ -96,7 +89,10 @@ final class Lane implements AutoCloseable {
         return idle.isEmpty() ? new PlanCache(database.connect()) : idle.pop();
     }
 
-    synchronized void giveBack(PlanCache connection) {
+    /** A plan keeps the hash tables of its last run, so plans stay only while the lane has memory to spare. */
+void giveBack(PlanCache connection) { if (usedBytes() >= spareBytes) { connection.forgetPlans(); } pool(connection); }
+
+private synchronized void pool(PlanCache connection) {
         if (closed) {
             connection.close();
         } else {
@@ -113,44 +109,5 @@ final class Lane implements AutoCloseable {
         }
     }
 
-    private static DuckType duckType(JavaFunction.Carrier carrier) {
-        return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
-    }
-
-    private static void apply(JavaFunction function, DuckChunk arguments, DuckVector result) {
-        Object[] values = new Object[arguments.columnCount()];
-        for (int row = 0; row < arguments.rows(); row++) {
-            switch (read(arguments, row, values) ? function.body().apply(values) : null) {
-                case null -> result.setNull(row);
-                case Boolean flag -> result.setLong(row, flag ? 1 : 0);
-                case Long number -> result.setLong(row, number);
-                case Double number -> result.setDouble(row, number);
-                case String text -> result.setBytes(row, text.getBytes(UTF_8));
-                case Object other ->
-                    throw new IllegalStateException(function.name() + " returned a " + other.getClass());
-            }
-        }
-    }
-
-    /** Returns false if an argument is null. */
-    private static boolean read(DuckChunk arguments, int row, Object[] into) {
-        for (int i = 0; i < into.length; i++) {
-            DuckVector column = arguments.column(i);
-            if (column.isNull(row)) {
-                return false;
-            }
-            into[i] = switch (column.type().kind()) {
-                case BOOLEAN -> column.getLong(row) != 0;
-                case DOUBLE -> column.getDouble(row);
-                case VARCHAR -> {
-                    if (column.length(row) > LaneRun.MAX_ROW_BYTES) {
-                        throw Engine.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
-                    }
-                    yield new String(column.getBytes(row), UTF_8);
-                }
-                default -> column.getLong(row);
-            };
-        }
-        return true;
-    }
+    
 }

@@ -15,13 +15,12 @@ final class PlanCache implements AutoCloseable {
     /** @param magnitudes of the scans' estimates, in powers of four: when those change, so may the best join order */
     private record Key(String sql, List<List<DuckType>> types, List<Integer> magnitudes) {}
 
-    private static final long BRIEF_NANOS = 5_000_000;
+    
 
     private final DuckConnection connection;
     private final SequencedMap<Key, DuckStatement> plans = new LinkedHashMap<>(16, 0.75f, true);
 
-    private long startedNanos;
-    private boolean hasParameters;
+    
 
     PlanCache(DuckConnection connection) {
         this.connection = connection;
@@ -42,24 +41,14 @@ final class PlanCache implements AutoCloseable {
         if (plans.size() > MAX_PLANS) {
             plans.pollFirstEntry().getValue().close();
         }
-        hasParameters = !job.parameters().isEmpty();
-        startedNanos = System.nanoTime();
+        
         return statement.execute(job.parameters(), sources, query::interruptIfUnwanted);
     }
 
-    /**
-     * To be called once a result is closed. A plan keeps the hash tables of its last run, unless it has parameters, so only
-     * those of brief runs stay.
-     */
-    void finish() {
-        if (!hasParameters && System.nanoTime() - startedNanos > BRIEF_NANOS && !plans.isEmpty()) {
-            plans.pollLastEntry().getValue().close();
-        }
-    }
+    void forgetPlans() { plans.values().forEach(DuckStatement::close); plans.clear(); }
 
     @Override
-    public void close() {
-        plans.values().forEach(DuckStatement::close);
+    public void close() { forgetPlans();
         connection.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.query.cache.BoundedCache.Weighed;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -19,14 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class ResultCache {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
 
-    private record Key(String sql, List<? extends @Nullable Object> parameters, Object inputs) {
-        /** A list of values in the text is held again, as objects, in the scans' filters. */
+    private record Key(String sql, List<? extends @Nullable Object> parameters, Weighed inputs) {
         int bytes() {
             long text = sql.length()
                     + parameters.stream()
                             .mapToLong(value -> String.valueOf(value).length())
                             .sum();
-            return (int) Math.min(1024 + 8 * text, 1 << 30);
+            return (int) Math.min(1024 + 2 * text + inputs.retainedBytes(), 1 << 30);
         }
     }
 

@@ -115,7 +115,7 @@ record ScanSource(Scan scan, List<String> names, List<DuckType> types) implement
                 return;
             }
             for (int i = 0; i < columns.length; i++) {
-                Vectors.write(from.columns().get(columns[i]), consumed, count, chunk.column(i), at);
+                ColumnVector column = from.columns().get(columns[i]); if (at == 0 && count >= WORTHWHILE_ROWS) { Vectors.writeWhole(column, consumed, count, chunk.column(i)); } else { Vectors.write(column, consumed, count, chunk.column(i), at); }
             }
         }
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableScan implements Scan {
     /** A thread is worth starting for this many rows. */
-    private static final long ROWS_PER_THREAD = 1 << 20;
+    private static final long ROWS_PER_THREAD = 1 << 18;
 
     private static final int MAX_THREADS = 64;
     private static final int MAX_PLANNING_THREADS = 4;
@@ -90,7 +90,7 @@ final class TableScan implements Scan {
     void findAtMost(int limit) {
         Search search = search(() -> filter, null);
         var count = new AtomicLong();
-        int threads = (int) Math.clamp(rowsToRead() / (8 * ROWS_PER_THREAD), 1, MAX_PLANNING_THREADS);
+        int threads = (int) Math.clamp(rowsToRead() / (32 * ROWS_PER_THREAD), 1, MAX_PLANNING_THREADS);
         List<List<Hit>> shares = reading.storage()
                 .environment()
                 .inParallel(

@@ -49,6 +49,8 @@ public final class Namespace {
             public List<CatalogFunction> functions(String name) {
                 return SystemSchema.INSTANCE.functions(name);
             }
+
+@Override public boolean appliesFilters(Relation.Table table) { return mirrored(table) != null; }
         };
     }
 

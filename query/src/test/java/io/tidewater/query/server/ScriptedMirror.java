@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import java.util.stream.IntStream;
+import io.tidewater.query.snapshot.Model;
 import io.tidewater.base.NodeReport;
 import io.tidewater.query.scan.Batch;
 import io.tidewater.query.scan.Cancellation;
@@ -116,12 +118,16 @@ final class ScriptedMirror implements Mirror {
         public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
             scansPlanned.incrementAndGet();
             return requests.stream()
-                    .<Scan>map(request -> new WholeTable(contents.get(request.tableId()), request))
+                    .<Scan>map(request -> new WholeTable(filtered(contents.get(request.tableId()), request), request))
                     .toList();
         }
     }
 
-    private record WholeTable(Contents table, ScanRequest request) implements Scan {
+    private static Contents filtered(Contents table, ScanRequest request) { TableSchema schema = table.schema();
+int[] passing = IntStream.range(0, table.rows().size()).filter(row -> Model.passes(request.filter(), column -> table.rows().column(schema.indexOf(column.id())).value(row), id -> schema.columns().get(schema.indexOf(id)))).toArray();
+return new Contents(schema, table.rows().take(passing)); }
+
+private record WholeTable(Contents table, ScanRequest request) implements Scan {
         /** Not a divisor of DuckDB's chunk, so that batches are both joined and split. */
         private static final int BATCH = 700;
 

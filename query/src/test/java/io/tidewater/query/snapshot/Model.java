@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** The source's history as a plain list, and the answers that follow from replaying it. */
-final class Model {
+public final class Model {
     /** @param row by column id, with the columns that the table had then; a delete has its key alone */
     record Event(long position, long sequence, int tableId, String operation, Map<Integer, Value> row) {
         Value value(Column column) {
@@ -93,14 +93,13 @@ final class Model {
         return List.copyOf(rows.values());
     }
 
-    static boolean passes(Filter filter, Event row, Function<Integer, Column> columns) {
+    public static boolean passes(Filter filter, Function<Column, Value> row, Function<Integer, Column> columns) {
         return switch (filter) {
             case Filter.And and -> and.terms().stream().allMatch(term -> passes(term, row, columns));
             case Filter.Or or -> or.terms().stream().anyMatch(term -> passes(term, row, columns));
             case Filter.OnColumn condition -> {
                 Column column = columns.apply(condition.columnId());
-                Value value = row.value(column);
-                yield value == null ? condition instanceof Filter.IsNull : passes(condition, column, value);
+                Value value = row.apply(column); yield value == null ? condition instanceof Filter.IsNull : passes(condition, column, value);
             }
         };
     }

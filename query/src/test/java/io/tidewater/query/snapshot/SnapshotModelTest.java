@@ -243,7 +243,7 @@ class SnapshotModelTest {
         List<Event> passing(Filter filter) {
             var byId = Maps.uniqueIndex(columns, Column::id);
             return rows.stream()
-                    .filter(row -> Model.passes(filter, row, byId::get))
+                    .filter(row -> Model.passes(filter, row::value, byId::get))
                     .toList();
         }
 

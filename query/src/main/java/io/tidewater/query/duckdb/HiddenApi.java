@@ -1,5 +1,7 @@
 package io.tidewater.query.duckdb;
 
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -14,17 +16,37 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Finds functions that DuckDB's library names in its ELF symbol table but does not export. */
-final class HiddenSymbols {
+/** The C++ functions that we call. DuckDB's library does not export them, but names them in its ELF symbol table. */
+enum HiddenApi {
+DEFAULT_ALLOCATE("_ZN6duckdb9Allocator15DefaultAllocateEPNS_20PrivateAllocatorDataEm"),
+DEFAULT_FREE("_ZN6duckdb9Allocator11DefaultFreeEPNS_20PrivateAllocatorDataEPhm"),
+DEFAULT_REALLOCATE("_ZN6duckdb9Allocator17DefaultReallocateEPNS_20PrivateAllocatorDataEPhmm"),
+DEFAULT_ALLOCATOR("_ZN6duckdb9Allocator16DefaultAllocatorEv"),
+ALLOCATOR_OF_CONTEXT("_ZN6duckdb9Allocator3GetERNS_13ClientContextE"),
+/** Like {@code duckdb_slice_vector}, but tells the number of entries, so that a grouping looks each up only once. */
+MAKE_DICTIONARY("_ZN6duckdb6Vector10DictionaryEmRKNS_15SelectionVectorEm");
+
     private static final int ELF_MAGIC = 0x464C457F;
     private static final int SECTION_BYTES = 64;
     private static final int SYMBOL_BYTES = 24;
     private static final int SYMBOL_TABLE = 2;
+private static final List<MemorySegment> FUNCTIONS = findAll();
 
-    private HiddenSymbols() {}
+    private final String symbol;
 
-    /** The functions, in the order of their names. Throws if the library is of another format or lacks one. */
-    static List<MemorySegment> find(String... names) throws IOException {
+HiddenApi(String symbol) { this.symbol = symbol; }
+
+static boolean isAvailable() { return !FUNCTIONS.isEmpty(); }
+
+long address() { return FUNCTIONS.get(ordinal()).address(); }
+
+long call(long a, long b, long c, long d) { return Api.call(FUNCTIONS.get(ordinal()), a, b, c, d); }
+
+private static List<MemorySegment> findAll() {
+try { return find(Stream.of(values()).map(function -> function.symbol).toList()); } catch (IOException e) {
+LoggerFactory.getLogger(HiddenApi.class).warn("On this system a query on large values can exhaust the node's memory: {}", e.toString()); return List.of(); } }
+
+private static List<MemorySegment> find(List<String> names) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             // Dl_info starts with the library's file and the address at which it is loaded.
             MemorySegment library = arena.allocate(ADDRESS, 4);
@@ -32,13 +54,13 @@ final class HiddenSymbols {
             Path path = Path.of(Api.string(library.get(JAVA_LONG, 0)));
             Map<String, Long> offsets;
             try (FileChannel file = FileChannel.open(path)) {
-                offsets = offsets(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena), List.of(names));
+                offsets = offsets(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena), names);
             }
-            if (offsets.size() < names.length) {
+            if (offsets.size() < names.size()) {
                 throw new IOException(path + " does not name its functions");
             }
             long base = library.get(JAVA_LONG, Long.BYTES);
-            return List.of(names).stream()
+            return names.stream()
                     .map(name -> MemorySegment.ofAddress(base + offsets.getOrDefault(name, 0L)))
                     .toList();
         }

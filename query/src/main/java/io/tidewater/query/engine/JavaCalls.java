@@ -1,0 +1,137 @@
+package io.tidewater.query.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.dialect.Engine;
+import io.tidewater.dialect.JavaFunction;
+import io.tidewater.query.duckdb.DuckChunk;
+import io.tidewater.query.duckdb.DuckType;
+import io.tidewater.query.duckdb.DuckVector;
+import io.tidewater.query.duckdb.ScalarFunction;
+import java.util.concurrent.Semaphore;
+
+/** Runs one of the dialect's functions over a chunk. Rows with the arguments of an earlier row share its result. */
+final class JavaCalls {
+    private static final int SLOT_BITS = 12;
+
+    /** After this many rows, looking for equal ones goes on only if one in {@link #WORTHWHILE} has had one. */
+    private static final int TRIAL_ROWS = 512;
+
+    private static final int WORTHWHILE = 16;
+    private static final int LARGE_BYTES = 1 << 20;
+
+    /** A call holds several copies of its arguments on the heap, so few with large ones run at once. */
+    private static final Semaphore LARGE_CALLS =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 16));
+
+    private final JavaFunction function;
+    private final DuckChunk arguments;
+    private final DuckVector result;
+    private final Object[] values;
+
+    private JavaCalls(JavaFunction function, DuckChunk arguments, DuckVector result) {
+        this.function = function;
+        this.arguments = arguments;
+        this.result = result;
+        values = new Object[arguments.columnCount()];
+    }
+
+    static ScalarFunction of(JavaFunction function) {
+        return new ScalarFunction(
+                function.name(),
+                function.parameters().stream().map(JavaCalls::duckType).toList(),
+                duckType(function.result()),
+                (arguments, result) -> new JavaCalls(function, arguments, result).run());
+    }
+
+    private static DuckType duckType(JavaFunction.Carrier carrier) {
+        return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
+    }
+
+    private void run() {
+        char[] rowsPlusOne = new char[arguments.rows() < WORTHWHILE ? 0 : 1 << SLOT_BITS];
+        int shared = 0;
+        for (int row = 0; row < arguments.rows(); row++) {
+            if (hasNull(row)) {
+                result.setNull(row);
+                continue;
+            }
+            if (rowsPlusOne.length > 0 && (row < TRIAL_ROWS || shared * WORTHWHILE >= row)) {
+                int slot = slot(row);
+                if (rowsPlusOne[slot] > 0 && sameArguments(row, rowsPlusOne[slot] - 1)) {
+                    result.copyRow(rowsPlusOne[slot] - 1, row);
+                    shared++;
+                    continue;
+                }
+                rowsPlusOne[slot] = (char) (row + 1);
+            }
+            callWithRoom(row);
+        }
+    }
+
+    private boolean hasNull(int row) {
+        for (int i = 0; i < values.length; i++) {
+            if (arguments.column(i).isNull(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int slot(int row) {
+        long hash = 0;
+        for (int i = 0; i < values.length; i++) {
+            hash = (Long.rotateLeft(hash, 23) + arguments.column(i).cellHash(row)) * 0x9E3779B97F4A7C15L;
+        }
+        return (int) (hash >>> (Long.SIZE - SLOT_BITS));
+    }
+
+    private boolean sameArguments(int row, int other) {
+        for (int i = 0; i < values.length; i++) {
+            if (!arguments.column(i).sameCell(row, other)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void callWithRoom(int row) {
+        long bytes = 0;
+        for (int i = 0; i < values.length; i++) {
+            bytes += arguments.column(i).type().isString() ? arguments.column(i).length(row) : 0;
+        }
+        if (bytes > LaneRun.MAX_ROW_BYTES) {
+            throw Engine.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
+        }
+        if (bytes <= LARGE_BYTES) {
+            call(row);
+            return;
+        }
+        LARGE_CALLS.acquireUninterruptibly();
+        try {
+            call(row);
+        } finally {
+            LARGE_CALLS.release();
+        }
+    }
+
+    private void call(int row) {
+        for (int i = 0; i < values.length; i++) {
+            DuckVector column = arguments.column(i);
+            values[i] = switch (column.type().kind()) {
+                case BOOLEAN -> column.getLong(row) != 0;
+                case DOUBLE -> column.getDouble(row);
+                case VARCHAR -> new String(column.getBytes(row), UTF_8);
+                default -> column.getLong(row);
+            };
+        }
+        switch (function.body().apply(values)) {
+            case null -> result.setNull(row);
+            case Boolean flag -> result.setLong(row, flag ? 1 : 0);
+            case Long number -> result.setLong(row, number);
+            case Double number -> result.setDouble(row, number);
+            case String text -> result.setBytes(row, text.getBytes(UTF_8));
+            case Object other -> throw new IllegalStateException(function.name() + " returned a " + other.getClass());
+        }
+    }
+}
