@@ -42,7 +42,7 @@ parameters. Counting bind calls showed that DuckDB plans a statement with parame
 | Without | 0.36 | 0.97 |
 
 Passing values through a scalar function might save that half millisecond, a tenth of a core at the benchmark's rate. It would
-also cost constant folding and fresh row estimates, so we did not build it. Prepared statements are still kept, to save parsing.
+also cost constant folding and fresh row estimates, so we did not build it. Most parameters are in filters, though, and those have since left the SQL (`query-cost.md`).
 
 ## On the running cluster
 

@@ -25,4 +25,5 @@ for each position.
 
 - Grants are checked before the cache is. Feeds, system tables and volatile functions are never cached.
 - Keying on each table's own last change, in place of the position, would let answers about quiet tables outlive a position.
-- Partial aggregates for each segment were not built. At the benchmark's peak, query nodes already use about 5 of their 10 cores.
+- Partial aggregates for each segment were not built. A profile puts the grouping that they would save at under 5% of a node's CPU. They would also save scanning, but only for a
+  segment whose mask, filter and parameters all recur, and at the peak every batch changes the masks of recent segments.

@@ -14,9 +14,11 @@ public interface Catalog {
     Optional<Relation> relation(@Nullable String schema, String name);
 
     /** Whether the table's scans yield no row that fails their filter, so that a translation need not test it again. */
-default boolean appliesFilters(Relation.Table table) { return false; }
+    default boolean appliesFilters(Relation.Table table) {
+        return false;
+    }
 
-/** The overloads of a function that the server defines. They take the place of built-in ones of that name. */
+    /** The overloads of a function that the server defines. They take the place of built-in ones of that name. */
     default List<CatalogFunction> functions(String name) {
         return List.of();
     }

@@ -1,10 +1,10 @@
 package io.tidewater.dialect;
 
-import io.tidewater.dialect.pushdown.ExactConditions;
 import io.tidewater.dialect.analysis.Analysis;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.pushdown.ExactConditions;
 import io.tidewater.dialect.pushdown.Pushdown;
 import io.tidewater.dialect.pushdown.ScanHints;
 import io.tidewater.dialect.render.Carriers;
@@ -34,10 +34,13 @@ public final class Translator {
         }
     }
 
-    private static Translation translate(Analysis.Result query, Catalog catalog) { var exact = new ExactConditions(catalog); var writer = new PlanWriter(exact::takeFrom);
+    private static Translation translate(Analysis.Result query, Catalog catalog) {
+        var exact = new ExactConditions(catalog);
+        var writer = new PlanWriter(exact::takeFrom);
         String sql = writer.whole(query.plan());
         List<Plan.Scan> scans = writer.scans();
-        List<ScanHints> hints = Pushdown.of(query.plan(), scans); exact.addTo(scans, hints);
+        List<ScanHints> hints = Pushdown.of(query.plan(), scans);
+        exact.addTo(scans, hints);
         List<ScanPlan> scanPlans = IntStream.range(0, scans.size())
                 .mapToObj(i -> new ScanPlan(
                         i,

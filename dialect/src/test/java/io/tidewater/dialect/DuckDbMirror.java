@@ -62,10 +62,17 @@ final class DuckDbMirror implements AutoCloseable {
             String sql = probe.parameters().isEmpty()
                     ? probe.sql()
                     : Pattern.compile("\\?").matcher(probe.sql()).replaceAll(_ -> "\\$" + ++marks[0]);
-            Translation translation =
-                    Translator.translate(sql, List.of(), zone, new Catalog() { @Override public Optional<Relation> relation(String schema, String name) { return Optional.ofNullable(tables.get(name)); }
+            Translation translation = Translator.translate(sql, List.of(), zone, new Catalog() {
+                @Override
+                public Optional<Relation> relation(String schema, String name) {
+                    return Optional.ofNullable(tables.get(name));
+                }
 
-@Override public boolean appliesFilters(Relation.Table table) { return true; } });
+                @Override
+                public boolean appliesFilters(Relation.Table table) {
+                    return true;
+                }
+            });
             return run(translation, translation.bind(new FixedExecution(probe.parameters())), zone);
         } catch (PgException e) {
             return new Answer.Failure(e.state().code(), e.getMessage() + (e.detail() == null ? "" : ": " + e.detail()));

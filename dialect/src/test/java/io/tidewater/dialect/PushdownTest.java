@@ -111,14 +111,18 @@ class PushdownTest {
     }
 
     @Test
-void aConditionThatAScanTestsExactlyNeedsNoColumnAndNoParameter() {
-Translation translation = SmallCatalog.translate("SELECT sum(amount) FROM a WHERE owner = $1 AND at::date = current_date");
+    void aConditionThatAScanTestsExactlyNeedsNoColumnAndNoParameter() {
+        Translation translation =
+                SmallCatalog.translate("SELECT sum(amount) FROM a WHERE owner = $1 AND at::date = current_date");
 
-assertThat(scan(translation, "a").outputs()).extracting(output -> output.column().id()).containsExactlyInAnyOrder(AMOUNT, AT);
-assertThat(translation.bind(new FixedExecution(List.of("77"))).parameters()).doesNotContain(77L);
-}
+        assertThat(scan(translation, "a").outputs())
+                .extracting(output -> output.column().id())
+                .containsExactlyInAnyOrder(AMOUNT, AT);
+        assertThat(translation.bind(new FixedExecution(List.of("77"))).parameters())
+                .doesNotContain(77L);
+    }
 
-@Test
+    @Test
     void aScanDeliversOnlyTheColumnsThatAreUsed() {
         Translation translation = SmallCatalog.translate(
                 "WITH every AS (SELECT * FROM (SELECT * FROM a) t) SELECT sum(amount) FROM every WHERE owner > 1");

@@ -32,9 +32,12 @@ final class SmallCatalog implements Catalog {
                 : Optional.empty();
     }
 
-    @Override public boolean appliesFilters(Relation.Table table) { return true; }
+    @Override
+    public boolean appliesFilters(Relation.Table table) {
+        return true;
+    }
 
-@Override
+    @Override
     public List<CatalogFunction> functions(String name) {
         return switch (name) {
             case "setting" -> List.of(new CatalogFunction.Hosted(List.of(SqlType.TEXT), SqlType.TEXT));

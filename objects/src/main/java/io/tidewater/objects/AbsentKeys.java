@@ -1,15 +1,15 @@
 package io.tidewater.objects;
 
-import java.time.Duration;
-import java.util.Optional;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Optional;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -24,35 +24,46 @@ import software.amazon.awssdk.http.SdkHttpResponse;
  * absent a moment ago, so that signed request is kept and sent again, which passes by the SDK altogether.
  */
 final class AbsentKeys implements SdkHttpClient {
-/** The key whose whole object this thread is asking the SDK for. */
-static final ScopedValue<String> WANTED = ScopedValue.newInstance();
+    /** The key whose whole object this thread is asking the SDK for. */
+    static final ScopedValue<String> WANTED = ScopedValue.newInstance();
 
     private static final String NO_SUCH_KEY = "<Code>NoSuchKey</Code>";
     private static final String MARK = "NoSuchKey, not an error";
     private static final int MAX_ERROR_BYTES = 64 << 10;
 
     /** S3 accepts a signature for 15 minutes, but the credentials behind it may expire sooner. */
-private static final Duration REUSE = Duration.ofSeconds(10);
+    private static final Duration REUSE = Duration.ofSeconds(10);
 
-private final SdkHttpClient http;
-private final Cache<String, HttpExecuteRequest> signed = CacheBuilder.newBuilder().maximumSize(256).expireAfterWrite(REUSE).build();
+    private final SdkHttpClient http;
+    private final Cache<String, HttpExecuteRequest> signed =
+            CacheBuilder.newBuilder().maximumSize(256).expireAfterWrite(REUSE).build();
 
-/** What the store said to a repeated request. */
-record Answer(Optional<byte[]> object) {}
+    /** What the store said to a repeated request. */
+    record Answer(Optional<byte[]> object) {}
 
-AbsentKeys(SdkHttpClient http) { this.http = http; }
+    AbsentKeys(SdkHttpClient http) {
+        this.http = http;
+    }
 
-/** Asks again for a key that was absent. Empty if it was not, or if the reply is one for the SDK to explain. */
-Optional<Answer> askAgain(String key) throws IOException {
-HttpExecuteRequest request = signed.getIfPresent(key);
-if (request == null) { return Optional.empty(); }
-HttpExecuteResponse reply = marked(http.prepareRequest(request).call());
-if (isAbsent(reply.httpResponse())) { return Optional.of(new Answer(Optional.empty())); }
-signed.invalidate(key);
-try (InputStream body = reply.responseBody().orElse(null)) {
-return body != null && reply.httpResponse().statusCode() == HttpURLConnection.HTTP_OK ? Optional.of(new Answer(Optional.of(body.readAllBytes()))) : Optional.empty(); } }
+    /** Asks again for a key that was absent. Empty if it was not, or if the reply is one for the SDK to explain. */
+    Optional<Answer> askAgain(String key) throws IOException {
+        HttpExecuteRequest request = signed.getIfPresent(key);
+        if (request == null) {
+            return Optional.empty();
+        }
+        HttpExecuteResponse reply = marked(http.prepareRequest(request).call());
+        if (isAbsent(reply.httpResponse())) {
+            return Optional.of(new Answer(Optional.empty()));
+        }
+        signed.invalidate(key);
+        try (InputStream body = reply.responseBody().orElse(null)) {
+            return body != null && reply.httpResponse().statusCode() == HttpURLConnection.HTTP_OK
+                    ? Optional.of(new Answer(Optional.of(body.readAllBytes())))
+                    : Optional.empty();
+        }
+    }
 
-static boolean isAbsent(SdkHttpResponse response) {
+    static boolean isAbsent(SdkHttpResponse response) {
         return response.statusText().filter(MARK::equals).isPresent();
     }
 
@@ -66,7 +77,15 @@ static boolean isAbsent(SdkHttpResponse response) {
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
-                HttpExecuteResponse reply = marked(prepared.call()); if (isAbsent(reply.httpResponse()) && WANTED.isBound()) { signed.put(WANTED.get(), HttpExecuteRequest.builder().request(request.httpRequest()).build()); } return reply;
+                HttpExecuteResponse reply = marked(prepared.call());
+                if (isAbsent(reply.httpResponse()) && WANTED.isBound()) {
+                    signed.put(
+                            WANTED.get(),
+                            HttpExecuteRequest.builder()
+                                    .request(request.httpRequest())
+                                    .build());
+                }
+                return reply;
             }
 
             @Override

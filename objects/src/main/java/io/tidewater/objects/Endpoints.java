@@ -1,6 +1,5 @@
 package io.tidewater.objects;
 
-import java.util.function.BiFunction;
 import com.google.common.base.Suppliers;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.TrustManager;
@@ -39,13 +39,16 @@ final class Endpoints implements AutoCloseable {
     private final List<Endpoint> all;
 
     private static final class Endpoint {
-        final AbsentKeys absentKeys; final Supplier<S3Client> client;
+        final AbsentKeys absentKeys;
+        final Supplier<S3Client> client;
         final AtomicInteger inFlight = new AtomicInteger();
         volatile long lastProgress = System.nanoTime();
         volatile long shunnedUntil = System.nanoTime();
         volatile boolean suspect;
 
-        Endpoint(SdkHttpClient http, Function<SdkHttpClient, S3Client> client) { absentKeys = new AbsentKeys(http); this.client = Suppliers.memoize(() -> client.apply(absentKeys));
+        Endpoint(SdkHttpClient http, Function<SdkHttpClient, S3Client> client) {
+            absentKeys = new AbsentKeys(http);
+            this.client = Suppliers.memoize(() -> client.apply(absentKeys));
         }
 
         /** One request at a time finds out whether a suspect has come back. */
@@ -105,7 +108,8 @@ final class Endpoints implements AutoCloseable {
         return all.get(start);
     }
 
-    private static S3Client client(SdkHttpClient http, S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
+    private static S3Client client(
+            SdkHttpClient http, S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
         return S3Client.builder()
                 .httpClient(http)
                 .region(Region.of(location.region()))

@@ -1,6 +1,5 @@
 package io.tidewater.objects;
 
-import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return call("GET " + key, (client, absentKeys) -> { try { return absentKeys.askAgain(key).map(AbsentKeys.Answer::object).orElseGet(() -> ScopedValue.where(AbsentKeys.WANTED, key).call(() -> fetch(client, key, null))); } catch (IOException e) { throw new UncheckedIOException(e); } });
+        return call("GET " + key, (client, absentKeys) -> {
+            try {
+                return absentKeys
+                        .askAgain(key)
+                        .map(AbsentKeys.Answer::object)
+                        .orElseGet(
+                                () -> ScopedValue.where(AbsentKeys.WANTED, key).call(() -> fetch(client, key, null)));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     @Override
@@ -224,9 +234,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         }
     }
 
-    private <T> T call(String what, Function<S3Client, T> request) { return call(what, (client, _) -> request.apply(client)); }
+    private <T> T call(String what, Function<S3Client, T> request) {
+        return call(what, (client, _) -> request.apply(client));
+    }
 
-private <T> T call(String what, BiFunction<S3Client, AbsentKeys, T> request) {
+    private <T> T call(String what, BiFunction<S3Client, AbsentKeys, T> request) {
         requests.increment();
         try {
             return endpoints.call(request);

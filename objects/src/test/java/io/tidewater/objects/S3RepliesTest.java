@@ -154,18 +154,23 @@ class S3RepliesTest {
         assertThat(requests.getLast()).contains("continuation-token=third");
     }
 
-@Test
-void aKeyThatWasAbsentIsAskedForAgainEachTime() {
-script.addAll(List.of(Reply.error(404, "NoSuchKey"), Reply.error(404, "NoSuchKey"), new Reply(200, "cut", 10), new Reply(200, "there"), Reply.error(404, "NoSuchKey"), Reply.error(404, "NoSuchBucket"), Reply.error(404, "NoSuchBucket")));
+    @Test
+    void aKeyThatWasAbsentIsAskedForAgainEachTime() {
+        script.addAll(List.of(
+                Reply.error(404, "NoSuchKey"),
+                Reply.error(404, "NoSuchKey"),
+                new Reply(200, "cut", 10),
+                new Reply(200, "there"),
+                Reply.error(404, "NoSuchKey"),
+                Reply.error(404, "NoSuchBucket"),
+                Reply.error(404, "NoSuchBucket")));
 
-assertThat(store.get("slot")).isEmpty();
-assertThat(store.get("slot")).isEmpty();
-assertThatThrownBy(() -> store.get("slot")).isInstanceOf(StoreException.class);
-assertThat(store.get("slot")).contains("there".getBytes(UTF_8));
-assertThat(store.get("other")).isEmpty();
-assertThatThrownBy(() -> store.get("other")).hasMessageContaining("NoSuchBucket");
-assertThat(script).isEmpty();
-}
-
-
+        assertThat(store.get("slot")).isEmpty();
+        assertThat(store.get("slot")).isEmpty();
+        assertThatThrownBy(() -> store.get("slot")).isInstanceOf(StoreException.class);
+        assertThat(store.get("slot")).contains("there".getBytes(UTF_8));
+        assertThat(store.get("other")).isEmpty();
+        assertThatThrownBy(() -> store.get("other")).hasMessageContaining("NoSuchBucket");
+        assertThat(script).isEmpty();
+    }
 }

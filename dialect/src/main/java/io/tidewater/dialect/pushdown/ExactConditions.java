@@ -25,8 +25,9 @@ public final class ExactConditions {
 
     /** Takes what it can of a WHERE clause, and returns the rest. */
     public List<Expr> takeFrom(Plan from, List<Expr> where) {
-        List<Plan.Scan> scans =
-                unpadded(from).filter(scan -> catalog.appliesFilters(scan.table())).toList();
+        List<Plan.Scan> scans = unpadded(from)
+                .filter(scan -> catalog.appliesFilters(scan.table()))
+                .toList();
         List<Expr> rest = new ArrayList<>(where);
         for (Plan.Scan scan : scans) {
             rest.removeIf(conjunct -> take(scan, conjunct));

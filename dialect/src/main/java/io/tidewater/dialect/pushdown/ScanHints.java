@@ -1,7 +1,5 @@
 package io.tidewater.dialect.pushdown;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Evaluator;
@@ -13,7 +11,9 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one scan may leave out. It does not change once {@link Pushdown} has returned it. */

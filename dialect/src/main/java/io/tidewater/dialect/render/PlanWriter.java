@@ -1,6 +1,5 @@
 package io.tidewater.dialect.render;
 
-import java.util.function.BiFunction;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,10 +32,12 @@ public final class PlanWriter {
 
     private final BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine;
 
-/** @param leftToEngine given a FROM and its WHERE, returns the conjuncts that no scan takes over */
-public PlanWriter(BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) { this.leftToEngine = leftToEngine; }
+    /** @param leftToEngine given a FROM and its WHERE, returns the conjuncts that no scan takes over */
+    public PlanWriter(BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) {
+        this.leftToEngine = leftToEngine;
+    }
 
-/** The query with all its outputs, in order. */
+    /** The query with all its outputs, in order. */
     public String whole(Plan.Select query) {
         query.slots().forEach(this::use);
         return query(query);

@@ -33,6 +33,16 @@ final class MessageWriter {
         this.out = out;
     }
 
+    /** One that only gathers messages, for {@link #sendEncoded}. */
+    static MessageWriter unsent() {
+        return new MessageWriter(OutputStream.nullOutputStream());
+    }
+
+    void sendEncoded(Buffer messages) throws IOException {
+        flush();
+        out.write(messages.array(), 0, messages.size());
+    }
+
     void switchTo(OutputStream encrypted) {
         out = encrypted;
     }

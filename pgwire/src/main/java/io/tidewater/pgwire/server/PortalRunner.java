@@ -2,13 +2,15 @@ package io.tidewater.pgwire.server;
 
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.RowEncoder;
+import io.tidewater.pgwire.codec.Buffer;
 import io.tidewater.pgwire.copy.CopyOptions;
 import io.tidewater.pgwire.copy.CopyReader;
 import io.tidewater.pgwire.copy.CopyWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a portal and moves its rows, in either direction. */
@@ -16,8 +18,6 @@ final class PortalRunner {
     /** A signature, no flags and no extension. */
     private static final byte[] BINARY_COPY_HEADER =
             "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
-
-    private static final byte[] NOTHING = {};
 
     private final ConnectedClient client;
     private final Session session;
@@ -113,9 +113,10 @@ final class PortalRunner {
     }
 
     private Result.@Nullable Done select(Portal portal, Result.Rows rows, long limit) throws IOException {
-        var row = new DataRowWriter(
-                portal.fields(), portal.binaryColumns(), client.settings().zone(), out.buffer);
-        long sent = sendRows('D', NOTHING, rows, row, limit);
+        ZoneId zone = client.settings().zone();
+        long sent = new RowSender(
+                        client, out, 'D', to -> new DataRowWriter(portal.fields(), portal.binaryColumns(), zone, to))
+                .send(rows, limit);
         if (sent == limit) {
             out.send(MessageWriter.PORTAL_SUSPENDED);
             return null;
@@ -123,34 +124,16 @@ final class PortalRunner {
         return rows.done(sent);
     }
 
-    private long sendRows(char messageType, byte[] prefix, Result.Rows rows, RowEncoder row, long limit)
-            throws IOException {
-        for (long sent = 0; sent < limit; sent++) {
-            client.checkCancelled();
-            out.begin(messageType);
-            out.buffer.put(prefix);
-            row.beginRow();
-            if (!rows.next(row)) {
-                out.abandon();
-                return sent;
-            }
-            row.endRow();
-            out.end();
-            out.flushIfFull();
-        }
-        return limit;
-    }
-
     private Result.Done copyOut(Result.CopyOut copy) throws IOException {
-        var row =
-                new CopyWriter(copy.fields(), copy.options(), client.settings().zone(), out.buffer);
+        ZoneId zone = client.settings().zone();
+        Function<Buffer, CopyWriter> writers = to -> new CopyWriter(copy.fields(), copy.options(), zone, to);
         out.copyResponse('H', copy.fields().size(), false);
         if (copy.options().header() != CopyOptions.Header.NONE) {
             out.begin('d');
-            row.writeHeader();
+            writers.apply(out.buffer).writeHeader();
             out.end();
         }
-        long sent = sendRows('d', NOTHING, copy.rows(), row, Long.MAX_VALUE);
+        long sent = new RowSender(client, out, 'd', writers::apply).send(copy.rows(), Long.MAX_VALUE);
 
         out.send(MessageWriter.COPY_DONE);
         return new Result.Done("COPY", sent);
@@ -160,12 +143,15 @@ final class PortalRunner {
     private Result.Done copyOutBinary(Result.CopyOut copy) throws IOException {
         boolean[] binary = new boolean[copy.fields().size()];
         Arrays.fill(binary, true);
-        var row = new DataRowWriter(copy.fields(), binary, client.settings().zone(), out.buffer);
+        ZoneId zone = client.settings().zone();
+        var sender = new RowSender(client, out, 'd', to -> new DataRowWriter(copy.fields(), binary, zone, to));
         out.copyResponse('H', binary.length, true);
-        long sent = sendRows('d', BINARY_COPY_HEADER, copy.rows(), row, 1);
-        sent += sent == 0 ? 0 : sendRows('d', NOTHING, copy.rows(), row, Long.MAX_VALUE);
+        long sent = sender.send(copy.rows(), 1, BINARY_COPY_HEADER);
+        sent += sent == 0 ? 0 : sender.send(copy.rows(), Long.MAX_VALUE);
         out.begin('d');
-        out.buffer.put(sent == 0 ? BINARY_COPY_HEADER : NOTHING);
+        if (sent == 0) {
+            out.buffer.put(BINARY_COPY_HEADER);
+        }
         out.buffer.putShort(-1);
         out.end();
         out.send(MessageWriter.COPY_DONE);

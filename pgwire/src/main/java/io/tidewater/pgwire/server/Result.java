@@ -35,6 +35,11 @@ public sealed interface Result {
         /** Writes all cells of the next row, or returns false at the end without writing any. */
         boolean next(RowWriter row);
 
+        /** Takes the next rows, at least one and at most the limit, for any thread to write. Null if it cannot just now. */
+        default @Nullable Run detach(long limit) {
+            return null;
+        }
+
         /** The completion tag. */
         default Done done(long rowsSent) {
             return new Done("SELECT", rowsSent);
@@ -56,6 +61,9 @@ public sealed interface Result {
             };
         }
     }
+
+    /** Some rows of a result, of a few megabytes at most. They need no closing. */
+    record Run(int size, Rows rows) {}
 
     /** {@code COPY … TO STDOUT}. */
     record CopyOut(List<Field> fields, CopyOptions options, Rows rows) implements Result {}

@@ -21,14 +21,21 @@ record DiskBlock(Path path, int size, int[] checksums) implements Block {
         var block = new DiskBlock(path, bytes.length, checksums);
         try (var out = new FileOutputStream(path.toFile())) {
             out.write(bytes);
-            // Not for safety. Left to the kernel, gigabytes of cache are written at once, and every sync on the disk
-            // waits.
-            out.getFD().sync();
+
         } catch (IOException e) {
             block.evicted();
             throw e;
         }
         return block;
+    }
+
+    /** Not for safety. Left to the kernel, gigabytes of cache are written at once, and every sync on the disk waits. */
+    void writeOut() {
+        try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            file.getFD().sync();
+        } catch (IOException e) {
+            LOG.debug("{} is gone, or its next read will find it damaged", path, e);
+        }
     }
 
     @Override

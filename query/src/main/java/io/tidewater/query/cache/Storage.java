@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /** The object store with a node's two caches in front of it. */
 public final class Storage {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
-    private static final int MAX_READ_AHEAD = 48;
+    private static final int MAX_READ_AHEAD = 64;
+    private static final int MAX_UNSYNCED_BLOCKS = 32;
 
     /** About the 90th percentile of S3's GET, before the transfer. */
     private static final Duration PATIENCE = Duration.ofMillis(80);
@@ -36,6 +37,7 @@ public final class Storage {
     private final AtomicLong blocksWritten = new AtomicLong();
     private final AtomicLong bytesFetched = new AtomicLong();
     private final Semaphore readAhead = new Semaphore(MAX_READ_AHEAD);
+    private final Semaphore unsynced = new Semaphore(MAX_UNSYNCED_BLOCKS);
     private volatile @Nullable String diskProblem;
 
     /** @param directory emptied now and then used for the disk cache; without one, its blocks are held in memory */
@@ -92,17 +94,23 @@ public final class Storage {
      * needs the bytes to meet.
      */
     public void readAhead(Runnable load) {
-        if (readAhead.tryAcquire()) {
-            environment.io().execute(() -> {
-                try {
-                    load.run();
-                } catch (RuntimeException e) {
-                    LOG.debug("Reading ahead failed", e);
-                } finally {
-                    readAhead.release();
-                }
-            });
+        startIfFree(readAhead, load);
+    }
+
+    private boolean startIfFree(Semaphore places, Runnable task) {
+        if (!places.tryAcquire()) {
+            return false;
         }
+        environment.io().execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                LOG.debug("Work that nobody waits for failed", e);
+            } finally {
+                places.release();
+            }
+        });
+        return true;
     }
 
     /** A block for the disk cache. */
@@ -111,8 +119,11 @@ public final class Storage {
             return new Block.InMemory(bytes);
         }
         try {
-            Block block = DiskBlock.write(directory.resolve(Long.toString(blocksWritten.incrementAndGet())), bytes);
+            DiskBlock block = DiskBlock.write(directory.resolve(Long.toString(blocksWritten.incrementAndGet())), bytes);
             diskProblem = null;
+            if (!startIfFree(unsynced, block::writeOut)) {
+                block.writeOut();
+            }
             return block;
         } catch (IOException e) {
             diskProblem = "Cannot write to the cache in %s, so queries read from the store: %s."

@@ -180,4 +180,15 @@ final class LongSet implements ValueSet {
     public int listed() {
         return listed;
     }
+
+    @Override
+    public double share(Value min, Value max) {
+        if (order != ValueOrder.INTEGERS || lows.length != 1) {
+            return ValueSet.super.share(min, max);
+        }
+        double low = (double) ValueOrder.number(min);
+        double high = (double) ValueOrder.number(max);
+        return Math.clamp(
+                (Math.min(high, (double) highs[0]) - Math.max(low, (double) lows[0]) + 1) / (high - low + 1), 0, 1);
+    }
 }

@@ -32,6 +32,11 @@ public sealed interface ValueSet permits LongSet, BytesSet {
     /** How the set covers the values from {@code min} to {@code max}, both included. */
     Verdict covers(Value min, Value max);
 
+    /** A guess at the share of the values from {@code min} to {@code max} that a range holds. */
+    default double share(Value min, Value max) {
+        return 0.5;
+    }
+
     /** The hashes of the set's values, as {@link DecodedColumn#hashes} gives them, if it is a short list of values. */
     int @Nullable [] hashes();
 

@@ -99,20 +99,39 @@ public final class DuckVector {
     }
 
     /** Whether the two rows, neither null, are known to be equal. Long strings are only if they have one address. */
-public boolean sameCell(int row, int other) { return width == 16 ? getLow(row) == getLow(other) && getHigh(row) == getHigh(other) : getLong(row) == getLong(other); }
+    public boolean sameCell(int row, int other) {
+        return width == 16
+                ? getLow(row) == getLow(other) && getHigh(row) == getHigh(other)
+                : getLong(row) == getLong(other);
+    }
 
-public long cellHash(int row) { return width == 16 ? getLow(row) ^ Long.rotateLeft(getHigh(row) * 0xC2B2AE3D27D4EB4FL, 31) : getLong(row); }
+    public long cellHash(int row) {
+        return width == 16 ? getLow(row) ^ Long.rotateLeft(getHigh(row) * 0xC2B2AE3D27D4EB4FL, 31) : getLong(row);
+    }
 
-public void copyRow(int from, int to) { if (isNull(from)) { setNull(to); } else if (width == 16) { setWide(to, getLow(from), getHigh(from)); } else { setLong(to, getLong(from)); } }
+    public void copyRow(int from, int to) {
+        if (isNull(from)) {
+            setNull(to);
+        } else if (width == 16) {
+            setWide(to, getLow(from), getHigh(from));
+        } else {
+            setLong(to, getLong(from));
+        }
+    }
 
-/** Takes the rows written so far as a dictionary, and makes the vector hold the entries with these codes. It ends all writing. */
-public void useAsDictionary(int entries, int[] codes, int from, int count) {
-long selection = Api.CREATE_SELECTION_VECTOR.call(count);
-MemorySegment.copy(codes, from, MEMORY, JAVA_INT, Api.SELECTION_VECTOR_GET_DATA_PTR.call(selection), count);
-if (HiddenApi.isAvailable()) { HiddenApi.MAKE_DICTIONARY.call(handle, entries, selection, count); } else { Api.SLICE_VECTOR.call(handle, selection, count); }
-Api.DESTROY_SELECTION_VECTOR.call(selection); }
+    /** Takes the rows written so far as a dictionary, and makes the vector hold the entries with these codes. It ends all writing. */
+    public void useAsDictionary(int entries, int[] codes, int from, int count) {
+        long selection = Api.CREATE_SELECTION_VECTOR.call(count);
+        MemorySegment.copy(codes, from, MEMORY, JAVA_INT, Api.SELECTION_VECTOR_GET_DATA_PTR.call(selection), count);
+        if (HiddenApi.isAvailable()) {
+            HiddenApi.MAKE_DICTIONARY.call(handle, entries, selection, count);
+        } else {
+            Api.SLICE_VECTOR.call(handle, selection, count);
+        }
+        Api.DESTROY_SELECTION_VECTOR.call(selection);
+    }
 
-public void setNull(int row) {
+    public void setNull(int row) {
         if (validity == 0) {
             Api.VECTOR_ENSURE_VALIDITY_WRITABLE.call(handle);
             validity = Api.VECTOR_GET_VALIDITY.call(handle);

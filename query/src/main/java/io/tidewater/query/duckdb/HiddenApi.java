@@ -1,7 +1,5 @@
 package io.tidewater.query.duckdb;
 
-import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -15,38 +13,54 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** The C++ functions that we call. DuckDB's library does not export them, but names them in its ELF symbol table. */
 enum HiddenApi {
-DEFAULT_ALLOCATE("_ZN6duckdb9Allocator15DefaultAllocateEPNS_20PrivateAllocatorDataEm"),
-DEFAULT_FREE("_ZN6duckdb9Allocator11DefaultFreeEPNS_20PrivateAllocatorDataEPhm"),
-DEFAULT_REALLOCATE("_ZN6duckdb9Allocator17DefaultReallocateEPNS_20PrivateAllocatorDataEPhmm"),
-DEFAULT_ALLOCATOR("_ZN6duckdb9Allocator16DefaultAllocatorEv"),
-ALLOCATOR_OF_CONTEXT("_ZN6duckdb9Allocator3GetERNS_13ClientContextE"),
-/** Like {@code duckdb_slice_vector}, but tells the number of entries, so that a grouping looks each up only once. */
-MAKE_DICTIONARY("_ZN6duckdb6Vector10DictionaryEmRKNS_15SelectionVectorEm");
+    DEFAULT_ALLOCATE("_ZN6duckdb9Allocator15DefaultAllocateEPNS_20PrivateAllocatorDataEm"),
+    DEFAULT_FREE("_ZN6duckdb9Allocator11DefaultFreeEPNS_20PrivateAllocatorDataEPhm"),
+    DEFAULT_REALLOCATE("_ZN6duckdb9Allocator17DefaultReallocateEPNS_20PrivateAllocatorDataEPhmm"),
+    DEFAULT_ALLOCATOR("_ZN6duckdb9Allocator16DefaultAllocatorEv"),
+    ALLOCATOR_OF_CONTEXT("_ZN6duckdb9Allocator3GetERNS_13ClientContextE"),
+    /** Like {@code duckdb_slice_vector}, but tells the number of entries, so that a grouping looks each up only once. */
+    MAKE_DICTIONARY("_ZN6duckdb6Vector10DictionaryEmRKNS_15SelectionVectorEm");
 
     private static final int ELF_MAGIC = 0x464C457F;
     private static final int SECTION_BYTES = 64;
     private static final int SYMBOL_BYTES = 24;
     private static final int SYMBOL_TABLE = 2;
-private static final List<MemorySegment> FUNCTIONS = findAll();
+    private static final List<MemorySegment> FUNCTIONS = findAll();
 
     private final String symbol;
 
-HiddenApi(String symbol) { this.symbol = symbol; }
+    HiddenApi(String symbol) {
+        this.symbol = symbol;
+    }
 
-static boolean isAvailable() { return !FUNCTIONS.isEmpty(); }
+    static boolean isAvailable() {
+        return !FUNCTIONS.isEmpty();
+    }
 
-long address() { return FUNCTIONS.get(ordinal()).address(); }
+    long address() {
+        return FUNCTIONS.get(ordinal()).address();
+    }
 
-long call(long a, long b, long c, long d) { return Api.call(FUNCTIONS.get(ordinal()), a, b, c, d); }
+    long call(long a, long b, long c, long d) {
+        return Api.call(FUNCTIONS.get(ordinal()), a, b, c, d);
+    }
 
-private static List<MemorySegment> findAll() {
-try { return find(Stream.of(values()).map(function -> function.symbol).toList()); } catch (IOException e) {
-LoggerFactory.getLogger(HiddenApi.class).warn("On this system a query on large values can exhaust the node's memory: {}", e.toString()); return List.of(); } }
+    private static List<MemorySegment> findAll() {
+        try {
+            return find(Stream.of(values()).map(function -> function.symbol).toList());
+        } catch (IOException e) {
+            LoggerFactory.getLogger(HiddenApi.class)
+                    .warn("On this system a query on large values can exhaust the node's memory: {}", e.toString());
+            return List.of();
+        }
+    }
 
-private static List<MemorySegment> find(List<String> names) throws IOException {
+    private static List<MemorySegment> find(List<String> names) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             // Dl_info starts with the library's file and the address at which it is loaded.
             MemorySegment library = arena.allocate(ADDRESS, 4);

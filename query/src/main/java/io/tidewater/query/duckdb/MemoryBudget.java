@@ -1,16 +1,11 @@
 package io.tidewater.query.duckdb;
 
-import java.util.Arrays;
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A hard bound on one of DuckDB's allocators. {@code memory_limit} does not count the strings of the chunks in flight,
@@ -25,12 +20,12 @@ public final class MemoryBudget {
     /** The size of DuckDB's pages. Smaller blocks are not counted, and only larger ones are refused. */
     static final int PAGE_BYTES = 256 << 10;
 
-    
-
     /** For the strings that belong to no database: those of results, of some operators and of our callbacks. */
     public static final MemoryBudget SHARED = new MemoryBudget(0);
 
-    static { if (HiddenApi.isAvailable()) { SHARED.bound(HiddenApi.DEFAULT_ALLOCATOR.call(0, 0, 0, 0));
+    static {
+        if (HiddenApi.isAvailable()) {
+            SHARED.bound(HiddenApi.DEFAULT_ALLOCATOR.call(0, 0, 0, 0));
         }
     }
 
@@ -51,7 +46,8 @@ public final class MemoryBudget {
 
     /** To be called once for a database, before it runs a query. A connection's first word is its context. */
     void boundDatabaseOf(DuckConnection connection) {
-        if (HiddenApi.isAvailable()) { bound(HiddenApi.ALLOCATOR_OF_CONTEXT.call(Api.MEMORY.get(JAVA_LONG, connection.handle()), 0, 0, 0));
+        if (HiddenApi.isAvailable()) {
+            bound(HiddenApi.ALLOCATOR_OF_CONTEXT.call(Api.MEMORY.get(JAVA_LONG, connection.handle()), 0, 0, 0));
         }
     }
 
@@ -74,11 +70,11 @@ public final class MemoryBudget {
 
     long free(long state, long block, long size) {
         forget(size);
-        return HiddenApi.DEFAULT_FREE.call( state, block, size, 0);
+        return HiddenApi.DEFAULT_FREE.call(state, block, size, 0);
     }
 
     long reallocate(long state, long block, long oldSize, long size) {
-        long moved = admits(size) ? settle(HiddenApi.DEFAULT_REALLOCATE.call( state, block, oldSize, size), size) : 0;
+        long moved = admits(size) ? settle(HiddenApi.DEFAULT_REALLOCATE.call(state, block, oldSize, size), size) : 0;
         forget(moved == 0 ? 0 : oldSize);
         return moved;
     }
@@ -102,9 +98,14 @@ public final class MemoryBudget {
     }
 
     /** An allocator starts with its three functions. */
-private void bound(long allocator) {
+    private void bound(long allocator) {
         MemorySegment pointers = Api.MEMORY.asSlice(allocator, 3 * Long.BYTES);
-        long[] expected = {HiddenApi.DEFAULT_ALLOCATE.address(), HiddenApi.DEFAULT_FREE.address(), HiddenApi.DEFAULT_REALLOCATE.address()}; if (!Arrays.equals(pointers.toArray(JAVA_LONG), expected)) {
+        long[] expected = {
+            HiddenApi.DEFAULT_ALLOCATE.address(),
+            HiddenApi.DEFAULT_FREE.address(),
+            HiddenApi.DEFAULT_REALLOCATE.address()
+        };
+        if (!Arrays.equals(pointers.toArray(JAVA_LONG), expected)) {
             throw new IllegalStateException("This release of DuckDB has another kind of allocator");
         }
         MethodHandles.Lookup lookup = MethodHandles.lookup();
@@ -112,6 +113,4 @@ private void bound(long allocator) {
         pointers.setAtIndex(JAVA_LONG, 1, Callbacks.stub(lookup, this, "free", 3));
         pointers.setAtIndex(JAVA_LONG, 2, Callbacks.stub(lookup, this, "reallocate", 4));
     }
-
-    
 }

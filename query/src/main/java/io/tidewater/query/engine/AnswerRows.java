@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes an answer to the client, each column by the rule that fits its engine type and its PostgreSQL type. */
 public final class AnswerRows implements Result.Rows {
@@ -28,10 +29,13 @@ public final class AnswerRows implements Result.Rows {
         TEXT
     }
 
+    private static final long MAX_DETACHED_BYTES = 2 << 20;
+
     private final Answer answer;
     private final Rule[] rules;
     private final int[] scales;
     private final ColumnVector[] columns;
+    private long batchBytes;
     private int size;
     private int row;
 
@@ -102,6 +106,9 @@ public final class AnswerRows implements Result.Rows {
                 columns[i] = batch.columns().get(i);
             }
             size = batch.size();
+            batchBytes = batch.columns().stream()
+                    .mapToLong(ColumnVector::retainedBytes)
+                    .sum();
             row = 0;
         }
         return true;
@@ -112,6 +119,34 @@ public final class AnswerRows implements Result.Rows {
         if (!loadRow()) {
             return false;
         }
+        write(columns, row++, out);
+        return true;
+    }
+
+    @Override
+    public Result.@Nullable Run detach(long limit) {
+        if (!loadRow() || batchBytes > MAX_DETACHED_BYTES) {
+            return null;
+        }
+        ColumnVector[] held = columns.clone();
+        int first = row;
+        int end = first + (int) Math.min(size - first, limit);
+        row = end;
+        return new Result.Run(end - first, new Result.Rows() {
+            private int next = first;
+
+            @Override
+            public boolean next(RowWriter out) {
+                if (next == end) {
+                    return false;
+                }
+                write(held, next++, out);
+                return true;
+            }
+        });
+    }
+
+    private void write(ColumnVector[] columns, int row, RowWriter out) {
         for (int i = 0; i < columns.length; i++) {
             if (columns[i].isNull(row)) {
                 out.writeNull();
@@ -122,14 +157,12 @@ public final class AnswerRows implements Result.Rows {
                     out.writeLong(longs.get(row));
                 }
             } else {
-                write((BytesVector) columns[i], rules[i], scales[i], out);
+                write((BytesVector) columns[i], row, rules[i], scales[i], out);
             }
         }
-        row++;
-        return true;
     }
 
-    private void write(BytesVector column, Rule rule, int scale, RowWriter out) {
+    private static void write(BytesVector column, int row, Rule rule, int scale, RowWriter out) {
         if (rule == Rule.BYTES) {
             out.writeBytes(column.data(), column.start(row), column.length(row));
             return;

@@ -1,7 +1,7 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.query.cache.BoundedCache.Weighed;
 import io.tidewater.dialect.ScanPlan;
+import io.tidewater.query.cache.BoundedCache.Weighed;
 import io.tidewater.query.scan.Scan;
 import java.util.List;
 import java.util.function.Supplier;

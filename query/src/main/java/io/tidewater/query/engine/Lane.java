@@ -1,17 +1,10 @@
 package io.tidewater.query.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.dialect.Engine;
-import io.tidewater.dialect.JavaFunction;
-import io.tidewater.query.duckdb.DuckChunk;
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.duckdb.DuckDatabase;
-import io.tidewater.query.duckdb.DuckType;
-import io.tidewater.query.duckdb.DuckVector;
-import io.tidewater.query.duckdb.ScalarFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,7 +21,8 @@ final class Lane implements AutoCloseable {
             "allow_community_extensions", "false",
             "allow_persistent_secrets", "false");
 
-    private final DuckDatabase database; private final long spareBytes;
+    private final DuckDatabase database;
+    private final long spareBytes;
 
     private final Deque<PlanCache> idle = new ArrayDeque<>();
     private boolean closed;
@@ -38,9 +32,11 @@ final class Lane implements AutoCloseable {
         return new Lane(
                 Map.of("threads", "1", "memory_limit", limits.quickBytes() + "B", "temp_directory", ""),
                 0,
-                limits.quickBytes() + limits.stringBytes(), limits.quickBytes() / 8); }
+                limits.quickBytes() + limits.stringBytes(),
+                limits.quickBytes() / 8);
+    }
 
- static Lane heavy(EngineLimits limits) {
+    static Lane heavy(EngineLimits limits) {
         try {
             Files.createDirectories(limits.spillDirectory());
             MoreFiles.deleteDirectoryContents(limits.spillDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -61,7 +57,8 @@ final class Lane implements AutoCloseable {
         return new Lane(options, limits.spillBytes(), limits.heavyBytes() + limits.stringBytes(), Long.MIN_VALUE);
     }
 
-    private Lane(Map<String, String> options, long spillBytes, long hardLimitBytes, long spareBytes) { this.spareBytes = spareBytes;
+    private Lane(Map<String, String> options, long spillBytes, long hardLimitBytes, long spareBytes) {
+        this.spareBytes = spareBytes;
 
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
@@ -90,9 +87,14 @@ final class Lane implements AutoCloseable {
     }
 
     /** A plan keeps the hash tables of its last run, so plans stay only while the lane has memory to spare. */
-void giveBack(PlanCache connection) { if (usedBytes() >= spareBytes) { connection.forgetPlans(); } pool(connection); }
+    void giveBack(PlanCache connection) {
+        if (usedBytes() >= spareBytes) {
+            connection.forgetPlans();
+        }
+        pool(connection);
+    }
 
-private synchronized void pool(PlanCache connection) {
+    private synchronized void pool(PlanCache connection) {
         if (closed) {
             connection.close();
         } else {
@@ -108,6 +110,4 @@ private synchronized void pool(PlanCache connection) {
             database.close();
         }
     }
-
-    
 }

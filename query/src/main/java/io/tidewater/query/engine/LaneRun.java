@@ -86,7 +86,7 @@ final class LaneRun implements Outcome {
 
     private void giveBack() {
         query.useConnection(null);
-        
+
         lane.giveBack(plans);
     }
 

@@ -15,12 +15,8 @@ final class PlanCache implements AutoCloseable {
     /** @param magnitudes of the scans' estimates, in powers of four: when those change, so may the best join order */
     private record Key(String sql, List<List<DuckType>> types, List<Integer> magnitudes) {}
 
-    
-
     private final DuckConnection connection;
     private final SequencedMap<Key, DuckStatement> plans = new LinkedHashMap<>(16, 0.75f, true);
-
-    
 
     PlanCache(DuckConnection connection) {
         this.connection = connection;
@@ -41,14 +37,18 @@ final class PlanCache implements AutoCloseable {
         if (plans.size() > MAX_PLANS) {
             plans.pollFirstEntry().getValue().close();
         }
-        
+
         return statement.execute(job.parameters(), sources, query::interruptIfUnwanted);
     }
 
-    void forgetPlans() { plans.values().forEach(DuckStatement::close); plans.clear(); }
+    void forgetPlans() {
+        plans.values().forEach(DuckStatement::close);
+        plans.clear();
+    }
 
     @Override
-    public void close() { forgetPlans();
+    public void close() {
+        forgetPlans();
         connection.close();
     }
 }

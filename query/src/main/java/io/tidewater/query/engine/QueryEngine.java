@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine implements AutoCloseable {
     private static final long QUICK_INPUT_ROWS = 4_000_000;
 
+    /** About what the rows of a large result take while they are being encoded for the client. */
+    private static final long ENCODED_BYTES = 4 << 20;
+
     /** How often a query starts again after the {@link MemoryGuard} has halted it and found it innocent. */
     private static final int MAX_RESTARTS = 8;
 
@@ -126,7 +129,7 @@ public final class QueryEngine implements AutoCloseable {
     private Answer stream(LaneRun run, RunningQuery query) {
         Runnable release;
         try {
-            release = admission.reserveHeap(2 * run.bytesAhead());
+            release = admission.reserveHeap(2 * run.bytesAhead() + ENCODED_BYTES);
         } catch (RuntimeException e) {
             run.close();
             throw e;

@@ -1,9 +1,9 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.query.cache.BoundedCache.Weighed;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.query.cache.BoundedCache.Weighed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

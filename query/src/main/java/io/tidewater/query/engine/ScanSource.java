@@ -115,7 +115,12 @@ record ScanSource(Scan scan, List<String> names, List<DuckType> types) implement
                 return;
             }
             for (int i = 0; i < columns.length; i++) {
-                ColumnVector column = from.columns().get(columns[i]); if (at == 0 && count >= WORTHWHILE_ROWS) { Vectors.writeWhole(column, consumed, count, chunk.column(i)); } else { Vectors.write(column, consumed, count, chunk.column(i), at); }
+                ColumnVector column = from.columns().get(columns[i]);
+                if (at == 0 && count >= WORTHWHILE_ROWS) {
+                    Vectors.writeWhole(column, consumed, count, chunk.column(i));
+                } else {
+                    Vectors.write(column, consumed, count, chunk.column(i), at);
+                }
             }
         }
     }

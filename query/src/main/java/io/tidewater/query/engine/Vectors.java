@@ -42,15 +42,28 @@ final class Vectors {
     }
 
     /** Like {@link #write} for all of a chunk's rows. Strings that repeat stay a dictionary. */
-static void writeWhole(ColumnVector source, int from, int count, DuckVector target) {
-if (!(source instanceof BytesVector strings) || !target.type().isString() || strings.codes() == null || strings.offsets().length * 2 >= count) { write(source, from, count, target, 0); return; }
-int entries = strings.offsets().length - 1;
-target.fillBytes(0, strings.data(), strings.offsets(), null, 0, entries);
-int[] codes = strings.codes();
-if (strings.nulls() != null) { codes = codes.clone(); for (int row = from; row < from + count; row++) { codes[row] = strings.isNull(row) ? entries : codes[row]; } target.setNull(entries++); }
-target.useAsDictionary(entries, codes, from, count); }
+    static void writeWhole(ColumnVector source, int from, int count, DuckVector target) {
+        if (!(source instanceof BytesVector strings)
+                || !target.type().isString()
+                || strings.codes() == null
+                || strings.offsets().length * 2 >= count) {
+            write(source, from, count, target, 0);
+            return;
+        }
+        int entries = strings.offsets().length - 1;
+        target.fillBytes(0, strings.data(), strings.offsets(), null, 0, entries);
+        int[] codes = strings.codes();
+        if (strings.nulls() != null) {
+            codes = codes.clone();
+            for (int row = from; row < from + count; row++) {
+                codes[row] = strings.isNull(row) ? entries : codes[row];
+            }
+            target.setNull(entries++);
+        }
+        target.useAsDictionary(entries, codes, from, count);
+    }
 
-/** Copies the rows from {@code from} up to but not including {@code to}. */
+    /** Copies the rows from {@code from} up to but not including {@code to}. */
     static ColumnVector read(DuckVector whole, int from, int to) {
         DuckVector source = whole.from(from);
         int rows = to - from;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupWalk {
     private static final int PARTS_AHEAD = 16;
     private static final int GROUPS_AHEAD = 48;
-    private static final int GROUPS_AHEAD_IN_LATER_PARTS = 4;
+    private static final int GROUPS_AHEAD_IN_LATER_PARTS = 16;
 
     /** The part being handed out, by its index, and the groups of it that are left. */
     private record Place(int part, List<Group> groups, AtomicInteger taken, AtomicInteger fetched) {
@@ -57,6 +57,13 @@ final class GroupWalk {
         this.storage = storage;
     }
 
+    /** Starts to fetch the first parts if they are cold, so that a statement's scans wait for the store together. */
+    void fetchFirstParts() {
+        if (parts.stream().limit(PARTS_AHEAD).anyMatch(part -> !part.file().isOpen())) {
+            fetchPartsAfter(-1);
+        }
+    }
+
     @Nullable
     Group next() {
         while (true) {
@@ -83,6 +90,7 @@ final class GroupWalk {
             return List.of();
         }
         if (!part.file().isOpen()) {
+            fetchDeletes(part);
             fetchPartsAfter(index);
         }
         return candidates(part);
@@ -118,10 +126,17 @@ final class GroupWalk {
             Part part = parts.get(i);
             if (filter.get().verdict(part) != Verdict.NONE
                     && !part.file().bytes().missingBlocks().isEmpty()) {
+                fetchDeletes(part);
                 storage.readAhead(() -> candidates(part).stream()
                         .limit(GROUPS_AHEAD_IN_LATER_PARTS)
                         .forEach(group -> columns.forEach(group::readAhead)));
             }
+        }
+    }
+
+    private void fetchDeletes(Part part) {
+        if (part instanceof Part.Target target && !target.vectors().isAtHand(target.deletes())) {
+            storage.readAhead(target::storedDeletes);
         }
     }
 }

@@ -47,6 +47,7 @@ public final class Planner {
                 }
             }
             reduce(reductions(scans));
+            scans.forEach(TableScan::readAhead);
             return List.<Scan>copyOf(scans);
         });
     }

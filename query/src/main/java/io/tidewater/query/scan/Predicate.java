@@ -27,6 +27,11 @@ sealed interface Predicate {
     /** A guess at the share of rows that pass where the statistics cannot tell. */
     double selectivity();
 
+    /** The same for a file, whose bounds say more about a range. */
+    default double selectivity(Statistics rows) {
+        return selectivity();
+    }
+
     Stream<Need> needs();
 
     static Predicate of(Filter filter, IntFunction<Column> columns) {
@@ -51,6 +56,9 @@ sealed interface Predicate {
 
     record Within(Column column, ValueSet values) implements Predicate {
         private static final Value NAN = new Value.OfLong(Double.doubleToLongBits(Double.NaN));
+
+        /** Values crowd together, most of all times near the present, so even a narrow range may hold many. */
+        private static final double LEAST_SHARE = 0.1;
 
         @Override
         public Verdict verdict(Statistics rows) {
@@ -77,6 +85,14 @@ sealed interface Predicate {
         @Override
         public double selectivity() {
             return values.listed() < 0 ? 0.5 : Math.min(0.6, 0.02 * values.listed());
+        }
+
+        @Override
+        public double selectivity(Statistics rows) {
+            ColumnStats stats = rows.stats(column);
+            return values.listed() < 0 && stats.min() instanceof Value min && stats.max() instanceof Value max
+                    ? Math.max(LEAST_SHARE, values.share(min, max))
+                    : selectivity();
         }
 
         @Override
@@ -138,6 +154,15 @@ sealed interface Predicate {
         @Override
         public double selectivity() {
             return terms.stream().mapToDouble(Predicate::selectivity).reduce(1, (a, b) -> a * b);
+        }
+
+        @Override
+        public double selectivity(Statistics rows) {
+            double share = 1;
+            for (Predicate term : terms) {
+                share *= term.verdict(rows) == Verdict.ALL ? 1 : term.selectivity(rows);
+            }
+            return share;
         }
 
         @Override

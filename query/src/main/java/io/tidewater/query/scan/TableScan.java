@@ -86,6 +86,12 @@ final class TableScan implements Scan {
                 .toList();
     }
 
+    void readAhead() {
+        if (found == null && keysAskedFor() == Integer.MAX_VALUE) {
+            new GroupWalk(parts, () -> filter, null, columnsRead(), reading.storage()).fetchFirstParts();
+        }
+    }
+
     /** Finds the rows now, unless there are more than the limit. */
     void findAtMost(int limit) {
         Search search = search(() -> filter, null);
@@ -144,10 +150,10 @@ final class TableScan implements Scan {
         if (found != null) {
             return found.stream().mapToLong(hit -> hit.rows().length).sum();
         }
-        double selectivity = filter.selectivity();
+
         double estimate = 0;
         for (Part part : parts) {
-            estimate += part.rows() * (filter.verdict(part) == Verdict.ALL ? 1 : selectivity);
+            estimate += part.rows() * filter.selectivity(part);
         }
         int rowsPerValue = view.schema().keyColumnIds().size() == 1 ? 1 : ROWS_PER_KEY_PREFIX;
         return (long) Math.min(Math.ceil(estimate), (double) keysAskedFor() * rowsPerValue);
@@ -209,9 +215,7 @@ final class TableScan implements Scan {
     }
 
     private Search search(Supplier<Predicate> current, @Nullable Comparator<Statistics> order) {
-        List<Column> read = Stream.concat(filter.needs().map(need -> column(need.columnId())), output.stream())
-                .distinct()
-                .toList();
+
         List<Need> outputNeeds = Stream.concat(
                         output.stream().map(column -> new Need(Need.Kind.VALUES, column.id())), Stream.of(Need.MASKS))
                 .toList();
@@ -221,11 +225,17 @@ final class TableScan implements Scan {
         List<Part> ordered = order != null || byKey
                 ? parts.stream().sorted(order != null ? order : NEWEST_FIRST).toList()
                 : parts;
-        var walk = new GroupWalk(ordered, current, order, read, reading.storage());
+        var walk = new GroupWalk(ordered, current, order, columnsRead(), reading.storage());
         var search = new Search(
                 view, walk, current, byKey ? keysAskedFor() : Long.MAX_VALUE, outputNeeds, reading.cancellation());
         lastSearch = search;
         return search;
+    }
+
+    private List<Column> columnsRead() {
+        return Stream.concat(filter.needs().map(need -> column(need.columnId())), output.stream())
+                .distinct()
+                .toList();
     }
 
     private record HitPass(Supplier<@Nullable Hit> hits, List<Column> output, Reading reading, int parallelism)

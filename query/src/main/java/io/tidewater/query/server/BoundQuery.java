@@ -1,39 +1,57 @@
 package io.tidewater.query.server;
 
-import io.tidewater.table.filter.Filter;
-import io.tidewater.table.schema.Value;
-import io.tidewater.query.cache.BoundedCache.Weighed;
-import java.util.Objects;
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
+import io.tidewater.query.cache.BoundedCache.Weighed;
 import io.tidewater.query.engine.Job;
 import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.scan.Scan;
 import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.schema.Value;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A plan with its parameters' values, at one position. */
 final class BoundQuery {
     /** With the SQL, all that a repeatable query's answer depends on. */
     private record Inputs(String database, long position, List<ScanRequest> requests) implements Weighed {
-@Override public long retainedBytes() { return requests.stream().mapToLong(request -> bytes(request.filter())).sum(); }
+        @Override
+        public long retainedBytes() {
+            return requests.stream()
+                    .mapToLong(request -> bytes(request.filter()))
+                    .sum();
+        }
 
-private static long bytes(Filter filter) { return switch (filter) {
-case Filter.And and -> and.terms().stream().mapToLong(Inputs::bytes).sum();
-case Filter.Or or -> or.terms().stream().mapToLong(Inputs::bytes).sum();
-case Filter.In in -> bytes(in.values().stream());
-case Filter.NotIn notIn -> bytes(notIn.values().stream());
-case Filter.Range range -> bytes(Stream.of(range.lower(), range.upper()).filter(Objects::nonNull).map(Filter.Bound::value));
-case Filter.IsNull _ -> 0; }; }
+        private static long bytes(Filter filter) {
+            return switch (filter) {
+                case Filter.And and ->
+                    and.terms().stream().mapToLong(Inputs::bytes).sum();
+                case Filter.Or or ->
+                    or.terms().stream().mapToLong(Inputs::bytes).sum();
+                case Filter.In in -> bytes(in.values().stream());
+                case Filter.NotIn notIn -> bytes(notIn.values().stream());
+                case Filter.Range range ->
+                    bytes(Stream.of(range.lower(), range.upper())
+                            .filter(Objects::nonNull)
+                            .map(Filter.Bound::value));
+                case Filter.IsNull _ -> 0;
+            };
+        }
 
-private static long bytes(Stream<Value> values) { return values.mapToLong(value -> VALUE_BYTES + (value instanceof Value.OfBytes(byte[] bytes) ? bytes.length : 0)).sum(); } }
+        private static long bytes(Stream<Value> values) {
+            return values.mapToLong(value ->
+                            VALUE_BYTES + (value instanceof Value.OfBytes(byte[] bytes) ? bytes.length : 0))
+                    .sum();
+        }
+    }
 
-private static final long VALUE_BYTES = 48;
+    private static final long VALUE_BYTES = 48;
 
     private final QueryPlan plan;
     private final StatementScope scope;

@@ -5,6 +5,7 @@ import io.tidewater.pgwire.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.engine.AnswerRows;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query's result on its way to the client.
@@ -16,6 +17,11 @@ record QueryRows(List<Field> fields, AnswerRows rows, Runnable announce, Runnabl
     @Override
     public boolean next(RowWriter row) {
         return rows.next(row);
+    }
+
+    @Override
+    public Result.@Nullable Run detach(long limit) {
+        return rows.detach(limit);
     }
 
     @Override

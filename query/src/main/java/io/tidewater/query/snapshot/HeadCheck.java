@@ -76,17 +76,20 @@ final class HeadCheck {
     }
 
     private record Waiter(long since, Duration interval, BooleanSupplier done, CompletableFuture<Void> wake) {
-/** Whether this one waits as long as the other and sends as often, so that the other need not watch the time. */
-boolean covers(Waiter other) { return since >= other.since && interval.compareTo(other.interval) <= 0; } }
+        /** Whether this one waits as long as the other and sends as often, so that the other need not watch the time. */
+        boolean covers(Waiter other) {
+            return since >= other.since && interval.compareTo(other.interval) <= 0;
+        }
+    }
 
-/** The requests of one step. */
+    /** The requests of one step. */
     private static final class Step {
         long lastSentAt;
         long lastSentNanos;
         int inFlight;
         final List<Waiter> waiters = new ArrayList<>();
 
- long nanosUntilDue(long now, Duration interval) {
+        long nanosUntilDue(long now, Duration interval) {
             long excess = Math.max(1, inFlight - NORMAL_IN_FLIGHT);
             return lastSentAt == 0 ? 0 : lastSentNanos + interval.toNanos() * excess - now;
         }
@@ -192,7 +195,8 @@ boolean covers(Waiter other) { return since >= other.since && interval.compareTo
         while (true) {
             patience.cancellation.check();
             List<Runnable> requests = List.of();
-            var waiter = new Waiter(since, patience.interval, done, new CompletableFuture<>()); long wait;
+            var waiter = new Waiter(since, patience.interval, done, new CompletableFuture<>());
+            long wait;
             synchronized (this) {
                 if (done.getAsBoolean() || lostBecause != null) {
                     return;
@@ -209,10 +213,21 @@ boolean covers(Waiter other) { return since >= other.since && interval.compareTo
                 Duration interval = step.lastSentAt < since ? patience.interval.dividedBy(2) : patience.interval;
                 wait = step == slots && highestAsked <= headSlot() ? 0 : step.nanosUntilDue(now, interval);
                 if (wait <= 0) {
-                    requests = newRequests.get(); } else { wait = step.waiters.stream().anyMatch(other -> other.covers(waiter)) ? MAX_WAIT_NANOS : wait; step.waiters.add(waiter); } }
+                    requests = newRequests.get();
+                } else {
+                    wait = step.waiters.stream().anyMatch(other -> other.covers(waiter)) ? MAX_WAIT_NANOS : wait;
+                    step.waiters.add(waiter);
+                }
+            }
             requests.forEach(environment.io()::execute);
             if (wait > 0) {
-                try { environment.await(waiter.wake, Duration.ofNanos(Math.min(wait, MAX_WAIT_NANOS))); } finally { synchronized (this) { step.waiters.remove(waiter); } }
+                try {
+                    environment.await(waiter.wake, Duration.ofNanos(Math.min(wait, MAX_WAIT_NANOS)));
+                } finally {
+                    synchronized (this) {
+                        step.waiters.remove(waiter);
+                    }
+                }
             }
         }
     }
@@ -275,12 +290,20 @@ boolean covers(Waiter other) { return since >= other.since && interval.compareTo
             } catch (RuntimeException e) {
                 failure = e;
             }
-            List<Waiter> due; synchronized (this) { long before = headSlot(); step.inFlight--;
+            List<Waiter> due;
+            synchronized (this) {
+                long before = headSlot();
+                step.inFlight--;
                 lastFailure = failure;
                 if (answer != null) {
                     note.accept(answer);
                 }
-                boolean news = headSlot() != before || lostBecause != null; due = step.waiters.stream().filter(waiter -> news || waiter.done.getAsBoolean()).toList(); } due.forEach(waiter -> waiter.wake.complete(null));
+                boolean news = headSlot() != before || lostBecause != null;
+                due = step.waiters.stream()
+                        .filter(waiter -> news || waiter.done.getAsBoolean())
+                        .toList();
+            }
+            due.forEach(waiter -> waiter.wake.complete(null));
         };
     }
 

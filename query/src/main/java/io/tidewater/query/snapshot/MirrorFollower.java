@@ -1,6 +1,5 @@
 package io.tidewater.query.snapshot;
 
-import java.util.concurrent.Executors;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
@@ -24,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +54,13 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
 
     /** Returns at once; {@link #report} tells when the logs are loaded. */
     public static MirrorFollower start(NodeContext context, ObjectStore store) {
-        // A request costs fewer wake-ups on a thread of its own. The caches and the head check bound how many are under way.
-Environment environment = System.getenv("TW_VIRTUAL") != null ? context.environment() : Environment.onThreads(Executors.newCachedThreadPool(Thread.ofPlatform().name("store-io-", 0).daemon().factory()), context.environment().cpu());
-return new MirrorFollower(environment, store, context.config().id(), FollowerOptions.of(context))
+        // A request costs fewer wake-ups on a thread of its own. The caches and the head check bound how many are under
+        // way.
+        Environment environment = Environment.onThreads(
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("store-io-", 0).daemon().factory()),
+                context.environment().cpu());
+        return new MirrorFollower(environment, store, context.config().id(), FollowerOptions.of(context))
                 .startThreads();
     }
 

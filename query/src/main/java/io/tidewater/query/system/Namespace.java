@@ -50,7 +50,10 @@ public final class Namespace {
                 return SystemSchema.INSTANCE.functions(name);
             }
 
-@Override public boolean appliesFilters(Relation.Table table) { return mirrored(table) != null; }
+            @Override
+            public boolean appliesFilters(Relation.Table table) {
+                return mirrored(table) != null;
+            }
         };
     }
 

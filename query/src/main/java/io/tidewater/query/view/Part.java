@@ -43,7 +43,7 @@ public sealed interface Part extends Statistics {
 
     record Target(CachedFile file, Deletes deletes, DeleteVectors vectors, long recency) implements Part {
         /** The deletes that are kept outside the log. Getting them may read the store. */
-        Mask storedDeletes() {
+        public Mask storedDeletes() {
             var stored = new Deletes(deletes.stored(), Mask.NONE);
             return vectors.isAtHand(stored) ? vectors.mask(stored) : Waits.forStore(() -> vectors.mask(stored));
         }

@@ -1,7 +1,5 @@
 package io.tidewater.query.server;
 
-import java.util.stream.IntStream;
-import io.tidewater.query.snapshot.Model;
 import io.tidewater.base.NodeReport;
 import io.tidewater.query.scan.Batch;
 import io.tidewater.query.scan.Cancellation;
@@ -11,6 +9,7 @@ import io.tidewater.query.scan.ScanCounts;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.snapshot.Database;
 import io.tidewater.query.snapshot.Mirror;
+import io.tidewater.query.snapshot.Model;
 import io.tidewater.query.snapshot.Read;
 import io.tidewater.query.snapshot.ReadOptions;
 import io.tidewater.query.snapshot.Snapshot;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** A mirror whose tables, position and head checks a test sets. Its scans ignore filters. */
 final class ScriptedMirror implements Mirror {
@@ -123,11 +123,19 @@ final class ScriptedMirror implements Mirror {
         }
     }
 
-    private static Contents filtered(Contents table, ScanRequest request) { TableSchema schema = table.schema();
-int[] passing = IntStream.range(0, table.rows().size()).filter(row -> Model.passes(request.filter(), column -> table.rows().column(schema.indexOf(column.id())).value(row), id -> schema.columns().get(schema.indexOf(id)))).toArray();
-return new Contents(schema, table.rows().take(passing)); }
+    private static Contents filtered(Contents table, ScanRequest request) {
+        TableSchema schema = table.schema();
+        int[] passing = IntStream.range(0, table.rows().size())
+                .filter(row -> Model.passes(
+                        request.filter(),
+                        column ->
+                                table.rows().column(schema.indexOf(column.id())).value(row),
+                        id -> schema.columns().get(schema.indexOf(id))))
+                .toArray();
+        return new Contents(schema, table.rows().take(passing));
+    }
 
-private record WholeTable(Contents table, ScanRequest request) implements Scan {
+    private record WholeTable(Contents table, ScanRequest request) implements Scan {
         /** Not a divisor of DuckDB's chunk, so that batches are both joined and split. */
         private static final int BATCH = 700;
 

@@ -144,7 +144,7 @@ class SharingTest {
                 "SELECT count(*) FROM (SELECT n, max(body) AS m FROM documents, numbers GROUP BY n) g WHERE length(m) > n",
                 "SELECT body, n FROM documents, numbers",
                 "SELECT length(string_agg(body, '')) FROM documents, numbers",
-                "SELECT max(length(repeat(body, 1 + n::int % 2))) FROM documents, numbers"
+                "SELECT max(length(rpad(body, 17000000 + n::int))) FROM documents, numbers"
             })
     void copiesOfALargeValueFailTheirQueryAlone(String sql) throws SQLException {
         commitDocument(16 << 20);

@@ -99,7 +99,8 @@ public final class Model {
             case Filter.Or or -> or.terms().stream().anyMatch(term -> passes(term, row, columns));
             case Filter.OnColumn condition -> {
                 Column column = columns.apply(condition.columnId());
-                Value value = row.apply(column); yield value == null ? condition instanceof Filter.IsNull : passes(condition, column, value);
+                Value value = row.apply(column);
+                yield value == null ? condition instanceof Filter.IsNull : passes(condition, column, value);
             }
         };
     }
