@@ -38,7 +38,7 @@ Kestrel's 28M line items, warm, in CPU milliseconds. DuckDB read the same rows f
 Numbers cost what they cost DuckDB, and strings several times more, because its Parquet reader hands on dictionaries and we did not. A chunk with few distinct strings now stays a dictionary, and a Java function is called
 once for equal arguments in a chunk. The rest of the gap needs dictionaries that outlive a chunk. With those DuckDB evaluates functions on entries that no surviving row has, and ours can throw, so we left them.
 
-TPC-H at scale factor 1 took less CPU than DuckDB over Parquet in 21 of 22 queries, since joins reduce each other's scans. Query 1 took four times as much, a third of it in the quick lane before it started again:
+TPC-H at scale factor 1 took less CPU than DuckDB over Parquet in 21 of 22 queries, since columns stay decoded and joins reduce each other's scans. Query 1 took four times as much, a third of it in the quick lane before it started again:
 every range was guessed to pass half the rows. Guesses now use each file's bounds.
 
 ## Cold scans and large results

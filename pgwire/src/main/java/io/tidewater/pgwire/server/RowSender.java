@@ -41,7 +41,11 @@ record RowSender(ConnectedClient client, MessageWriter out, char messageType, Fu
     private long sendRuns(Result.Rows rows, long limit, byte[] prefix) throws IOException {
         Deque<CompletableFuture<Buffer>> underWay = new ArrayDeque<>();
         long taken = 0;
-        while (taken < limit && rows.detach(limit - taken) instanceof Result.Run run) {
+        while (taken < limit) {
+            Result.Run run = rows.detach(limit - taken);
+            if (run == null) {
+                break;
+            }
             client.checkCancelled();
             taken += run.size();
             underWay.add(CompletableFuture.supplyAsync(() -> encode(run.rows(), prefix)));
