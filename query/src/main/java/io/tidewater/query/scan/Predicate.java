@@ -90,7 +90,9 @@ sealed interface Predicate {
         @Override
         public double selectivity(Statistics rows) {
             ColumnStats stats = rows.stats(column);
-            return values.listed() < 0 && stats.min() instanceof Value min && stats.max() instanceof Value max
+            Value min = stats.min();
+            Value max = stats.max();
+            return values.listed() < 0 && min != null && max != null
                     ? Math.max(LEAST_SHARE, values.share(min, max))
                     : selectivity();
         }
