@@ -25,6 +25,15 @@ public final class Threads {
     }
 
     public static Threads start(String name, int count, Task task) {
+        return start(Thread.ofPlatform().daemon(), name, count, task);
+    }
+
+    /** For a crowd. With a thousand of the system's threads ready to run, some wait a third of a second for a core. */
+    public static Threads startVirtual(String name, int count, Task task) {
+        return start(Thread.ofVirtual(), name, count, task);
+    }
+
+    private static Threads start(Thread.Builder kind, String name, int count, Task task) {
         return new Threads(IntStream.range(0, count)
                 .mapToObj(index -> CompletableFuture.runAsync(
                         () -> {
@@ -34,10 +43,7 @@ public final class Threads {
                                 throw new UserError("A %s failed: %s".formatted(name, e.getMessage()), e);
                             }
                         },
-                        work -> Thread.ofPlatform()
-                                .name(name + "-" + index)
-                                .daemon()
-                                .start(work)))
+                        work -> kind.name(name + "-" + index).start(work)))
                 .toList());
     }
 

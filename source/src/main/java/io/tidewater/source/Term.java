@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class Term implements CommitLog {
     private static final Logger LOG = LoggerFactory.getLogger(Term.class);
     private static final Duration TICK = Duration.ofMillis(50);
-    private static final Duration SLOW_ENTRY = Duration.ofMillis(40);
+    private static final Duration SLOW_ENTRY = Duration.ofMillis(100);
     private static final int TICKS_PER_HEARTBEAT = 10;
 
     /** What outlives the terms of one process. */
@@ -39,7 +39,7 @@ final class Term implements CommitLog {
     private final Shared shared;
     private final Leadership leadership;
     private final Replica replica;
-    private final RateLimiter slowReports = RateLimiter.create(10);
+    private final RateLimiter slowReports = RateLimiter.create(0.2);
     private final CountDownLatch ended = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("source-leader").unstarted(this::run);

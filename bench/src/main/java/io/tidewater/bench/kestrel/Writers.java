@@ -39,7 +39,7 @@ public final class Writers {
         this.population = population;
         otherTables = new Zipf(workload.otherTables());
         ledger = new Ledger(start, workload.rate());
-        threads = Threads.start("writer", workload.writers(), this::write);
+        threads = Threads.startVirtual("writer", workload.writers(), this::write);
     }
 
     public Ledger ledger() {
@@ -67,6 +67,8 @@ public final class Writers {
 
     private void write(int index) {
         var random = new SplittableRandom(workload.seed() + index).split();
+        // Logging in is costly, and all at once some would time out.
+        Environment.SYSTEM.sleep(Duration.ofMillis(index));
         while (!stopped) {
             Connection source = null;
             try {

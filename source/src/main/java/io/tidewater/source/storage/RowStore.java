@@ -73,6 +73,7 @@ public final class RowStore implements AutoCloseable {
     /** Native memory is sized by the heap, so that one setting scales the node. */
     private Options options() throws RocksDBException {
         long heap = Runtime.getRuntime().maxMemory();
+        long memtableBytes = Math.clamp(heap / 16, 32 * MIB, 256 * MIB);
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
                 .setBlockCache(owned(new LRUCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB), 4)))
                 .setBlockSize(8 << 10)
@@ -86,15 +87,17 @@ public final class RowStore implements AutoCloseable {
                 .useCappedPrefixExtractor(PREFIX_BYTES)
                 // The writers of one log entry touch different keys, and snapshots are taken only between entries.
                 .setUnorderedWrite(true)
-                .setWriteBufferSize(Math.clamp(heap / 16, 32 * MIB, 256 * MIB))
+                .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(4)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(8)
+                // A file more in level 0 costs a read only a look at its filter, and each merge rewrites the level
+                // below.
+                .setLevel0FileNumCompactionTrigger(16)
                 .setLevel0SlowdownWritesTrigger(60)
                 .setLevel0StopWritesTrigger(80)
-                .setMaxBytesForLevelBase(512 * MIB)
+                .setMaxBytesForLevelBase(8 * memtableBytes)
                 .setTargetFileSizeBase(32 * MIB)
                 .setMaxBackgroundJobs(8)
                 .setBytesPerSync(MIB)
