@@ -4,9 +4,9 @@ import io.tidewater.pgwire.codec.Buffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -51,10 +51,10 @@ public final class MessageQueue {
 
     private long passed;
 
-    private final Set<Integer> openStreams = new HashSet<>();
-    private boolean inBlock;
+    /** The bytes that each open streamed transaction has brought. */
+    private final Map<Integer, Long> openStreams = new HashMap<>();
 
-    /** By how many the messages of open streamed transactions outnumber the others that came since. */
+    private @Nullable Integer inBlock;
     private long streamedLead;
 
     private final LongAdder streamedMessages = new LongAdder();
@@ -83,11 +83,11 @@ public final class MessageQueue {
     /** Decoding a transaction again gives the same messages, so a reading may end anywhere and the next start it over. */
     void add(byte[] message, int offset, Stalled stalled) throws InterruptedException, SQLException {
         byte type = message[offset];
-        if (inBlock || type == 'S' || type == 'A' || type == 'c') {
+        if (inBlock != null || type == 'S' || type == 'A' || type == 'c') {
             addStreamed(type, message, offset, stalled);
             return;
         }
-        streamedLead = Math.max(0, streamedLead - 1);
+        streamedLead = Math.max(0, streamedLead - message.length);
         if (type == 'B') {
             repeated = Buffer.longAt(message, offset + 1) < lastCommit;
             received = 0;
@@ -109,36 +109,41 @@ public final class MessageQueue {
     private void addStreamed(byte type, byte[] message, int offset, Stalled stalled)
             throws InterruptedException, SQLException {
         switch (type) {
-            case 'S' -> {
-                inBlock = true;
-                openStreams.add(Buffer.intAt(message, offset + 1));
-            }
-            case 'E' -> inBlock = false;
+            case 'S' -> inBlock = Buffer.intAt(message, offset + 1);
+            case 'E' -> inBlock = null;
             // It names the transaction, and then the part of it that is undone.
-            case 'A' -> openStreams.remove(Buffer.intAt(message, offset + 1 + Integer.BYTES));
+            case 'A' -> endStream(Buffer.intAt(message, offset + 1 + Integer.BYTES));
             case 'c' -> {
-                openStreams.remove(Buffer.intAt(message, offset + 1));
+                endStream(Buffer.intAt(message, offset + 1));
                 lastCommit = Buffer.longAt(message, offset + 2 + Integer.BYTES + Long.BYTES);
             }
             default -> streamedMessages.increment();
         }
-        streamedLead = openStreams.isEmpty() ? 0 : streamedLead + 1;
-        gather(message, offset, !inBlock, stalled);
+        if (inBlock != null) {
+            openStreams.merge(inBlock, (long) message.length, Long::sum);
+            streamedLead += message.length;
+        }
+        gather(message, offset, inBlock == null, stalled);
+    }
+
+    private void endStream(int id) {
+        streamedLead = Math.max(0, streamedLead - openStreams.getOrDefault(id, 0L));
+        openStreams.remove(id);
     }
 
     /** Called when a reading of the live stream has ended. */
     void loseStreams() throws InterruptedException, SQLException {
         if (!openStreams.isEmpty()) {
             openStreams.clear();
-            inBlock = false;
+            inBlock = null;
             streamedLead = 0;
             gather(new byte[] {STREAMS_LOST}, 0, true, () -> {});
         }
     }
 
-    /** Whether ending this reading would waste more than it has lately brought of other transactions. */
-    boolean isMostlyStreaming() {
-        return streamedLead > 0;
+    /** The bytes of open transactions that ending this reading would waste, less those of others that came since. */
+    long streamedLead() {
+        return streamedLead;
     }
 
     /** How many messages have come before their transaction ended. Any thread may ask. */

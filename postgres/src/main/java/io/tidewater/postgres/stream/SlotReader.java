@@ -32,6 +32,9 @@ public final class SlotReader implements AutoCloseable {
     /** What a message of an unfinished transaction is taken to stand for: itself, and a few that are still to come. */
     private static final int LOG_BYTES_PER_MESSAGE = 1000;
 
+    /** A catch-up wastes what was streamed, and reads it only after its commit. The backlog must be this many times as large. */
+    private static final int STREAMED_WORTH = 10;
+
     private final Links links;
     private final boolean binary;
     private final long catchUpBytes;
@@ -101,8 +104,7 @@ public final class SlotReader implements AutoCloseable {
         try (Link replication = links.connectForReplication(STREAM_OPTIONS)) {
             var stream = new LiveStream(replication, queue.lastCommit(), binary, streaming, confirmed::get);
             requireNoGap(control);
-            stream.readInto(
-                    queue, () -> !streaming && mayStream(), () -> !queue.isMostlyStreaming() && isFarBehind(control));
+            stream.readInto(queue, () -> !streaming && mayStream(), () -> isFarBehind(control));
         } catch (SQLException e) {
             // As after a TRUNCATE that was rolled back to a savepoint. It decodes the same transaction whole.
             if (!streaming || !INTERNAL_ERROR.equals(e.getSQLState())) {
@@ -136,7 +138,7 @@ public final class SlotReader implements AutoCloseable {
         long backlog = Slot.endOfLog(control) - queue.lastCommit();
         // A large transaction wrote most of its log before the last commit, so only its messages show its size.
         long unread = Math.max(backlog, queue.openMessages() * LOG_BYTES_PER_MESSAGE);
-        return unread > catchUpBytes
+        return unread > catchUpBytes + STREAMED_WORTH * queue.streamedLead()
                 && lanes(control) > 0
                 && (unread > backlog
                         || Slot.find(control)
