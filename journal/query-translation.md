@@ -59,13 +59,13 @@ with apply paused and changes pending. Names, types and the text of every value 
 
 | queries | same | both fail | refused | another answer |
 |---|---|---|---|---|
-| 309 ordinary, in two zones, on the cluster | 305 | 0 | 4 | 0 |
+| 315 ordinary, on the cluster | 314 | 0 | 1 | 0 |
 | TPC-H at scale 0.01, on the cluster | 22 | 0 | 0 | 0 |
 | 10,000 generated nestings of joins and subqueries, one run | 10,000 | 0 | 0 | 0 |
 | 30,000 generated expressions on edge values, one run | 28,391 | 1,488 | 111 | 0, but 10 were answered where PostgreSQL fails |
 
 In those ten, PostgreSQL failed on a subexpression or a row whose value does not decide the result, mostly by folding a constant in a
-branch that is never taken. Such constants now fail here too. The ordinary queries were written with the function table in view, so they
+branch that is never taken. Such constants now fail here too, and 4 of 38,000 were so answered in two later runs. The ordinary queries were written with the function table in view, so they
 flatter its coverage.
 
 A second corpus was written to avoid that: 221 queries on another schema, in the forms of BI tools (from memory of what they generate, not
@@ -87,6 +87,8 @@ Now all 104 of the tools are the same, and 103 of the analysts', which were spli
 | `t + '1 month'` and `t + '30 days'` in one query gave one value. | DuckDB's constants are equal if their spans are, and it merges equal expressions, aggregates, groups and windows. No generated query had two such intervals. | The later of two that may be equal is hidden behind `random()`. Turning off the optimizer's rules would cost every query, and we could not list all places that compare expressions. |
 | A correlated subquery saw `1 day` for `1 mon`, and `0` for `-0` in a record. | It runs once for each distinct outer value. | The value's text is passed in beside it. |
 | `ORDER BY f` printed `0` for `-0`. | DuckDB rebuilds a sorted column from its key. | The key is an expression of its own. |
+| Selecting a source's `oid` column was an internal error, and `tsvector \|\| 'a'` joined texts. | Ours: no test table had such types. | `DialectIT` mirrors a table of odd types. |
+| `'t'::regclass` failed when printed. | DuckDB computes a subexpression that occurs twice ahead of `COALESCE`, though not of `CASE`. | Errors of ours stand only under `CASE`. |
 | `~* 'i'` matched `ı`. | Java folds both sides twice; PostgreSQL adds each pattern letter's two cases. | The pattern is expanded likewise. |
 
 ## Aggregates of floats
@@ -103,7 +105,8 @@ Single runs on one thread of a shared machine:
 |---|---|---|---|
 | DuckDB's `stddev` | 0.02 | constant | groups over 1,000 rows |
 | `min(x, 100)`, the smallest values; now 1,000 | 0.02, and 0.06 for pairs, before Java | bounded for each group | smaller groups, in ascending order |
-| `list` and `list_reduce` | 0.7 | every value | `sum(real)`, and sums in a given order |
+| `list` and `list_reduce` | 0.7 | every value | nothing; it was the first version (dec469b) |
+| `list`, cast to text, and added in Java | 0.14 before Java | every value | `sum(real)`, and sums in a given order |
 
 A running total would collect its frame again for each row, which is quadratic, so it keeps DuckDB's tree of partial sums.
 

@@ -80,43 +80,56 @@ class DialectIT {
 
     @Test
     void theService() throws Exception {
-        mirror(Corpus::createService, source -> Corpus.execute(source, """
+        mirror(
+                source -> {
+                    Corpus.createService(source);
+                    Corpus.execute(source, """
+        CREATE EXTENSION citext;
+        CREATE TYPE "A Mood" AS ENUM ('b\\x', 'a''(,)', 'é');
+        CREATE TABLE oddities (id int, m "A Mood", ms "A Mood"[], o oid, r regclass, email citext, x xml, booked tstzrange[]);
+        INSERT INTO oddities VALUES (1, 'b\\x', '{"a''(,)"}', 5, 'events', 'Ada@example.com', '<a/>', ARRAY[tstzrange('2024-06-01', NULL)]),
+            (2, 'é', '{}', 4000000000, 'pg_class', 'ADA@example.com', NULL, NULL)""");
+                },
+                source -> Corpus.execute(source, """
             ALTER TYPE plan ADD VALUE 'team' BEFORE 'pro'; COMMIT;
-            UPDATE accounts SET plan = 'team' WHERE seats % 4 = 0"""), pair -> {
-            for (String name : List.of("tools", "analysts", "catalogs")) {
-                Verdicts verdicts = pair.compare(name, Corpus.queries(name), "Europe/London", 0);
-                assertThat(verdicts.wrong()).isEmpty();
-                assertThat(verdicts.refused())
-                        .hasSizeLessThanOrEqualTo(name.equals("analysts") ? verdicts.same() / 4 : 0);
-            }
-            for (String copied : List.of(
-                    "(SELECT id, plan, mrr, settings FROM accounts ORDER BY id)",
-                    "(TABLE events ORDER BY id)",
-                    "(TABLE readings LIMIT 0)",
-                    "(SELECT severity, labels, spent, booked, days, mac, place, shift, flags, ARRAY[days] FROM tickets ORDER BY id)")) {
-                assertThat(binaryCopy(pair.live(), copied)).as(copied).isEqualTo(binaryCopy(pair.source(), copied));
-            }
-            for (Connection connection : List.of(pair.source(), pair.live())) {
-                Corpus.execute(
-                        connection,
-                        "PREPARE few(int, date) AS SELECT id, $2, $3::text FROM tickets WHERE id < $1 AND severity > $4 ORDER BY id");
-            }
-            Verdicts executed = pair.compare(
-                    "execute",
-                    Stream.of(
-                                    "few(9.6, '2024-01-31', NULL, 'low')",
-                                    "few(2 * (3 + 4), timestamp '2024-01-31 10:00', true, 'medium')",
-                                    "few(1)",
-                                    "few('1'::text, NULL, NULL, NULL)",
-                                    "few(1, NULL, NULL, 'none')",
-                                    "missing")
-                            .map(call -> Probe.of("EXECUTE " + call))
-                            .toList(),
-                    "UTC",
-                    0);
-            assertThat(executed.same()).isEqualTo(2);
-            assertThat(executed.failedAlike()).hasSize(4);
-        });
+            UPDATE accounts SET plan = 'team' WHERE seats % 4 = 0"""),
+                pair -> {
+                    for (String name : List.of("tools", "analysts", "catalogs")) {
+                        Verdicts verdicts = pair.compare(name, Corpus.queries(name), "Europe/London", 0);
+                        assertThat(verdicts.wrong()).isEmpty();
+                        assertThat(verdicts.refused())
+                                .hasSizeLessThanOrEqualTo(name.equals("analysts") ? verdicts.same() / 4 : 0);
+                    }
+                    for (String copied : List.of(
+                            "(SELECT id, plan, mrr, settings FROM accounts ORDER BY id)",
+                            "(TABLE events ORDER BY id)",
+                            "(TABLE readings LIMIT 0)",
+                            "(SELECT severity, labels, spent, booked, days, mac, place, shift, flags, ARRAY[days] FROM tickets ORDER BY id)")) {
+                        assertThat(binaryCopy(pair.live(), copied))
+                                .as(copied)
+                                .isEqualTo(binaryCopy(pair.source(), copied));
+                    }
+                    for (Connection connection : List.of(pair.source(), pair.live())) {
+                        Corpus.execute(
+                                connection,
+                                "PREPARE few(int, date) AS SELECT id, $2, $3::text FROM tickets WHERE id < $1 AND severity > $4 ORDER BY id");
+                    }
+                    Verdicts executed = pair.compare(
+                            "execute",
+                            Stream.of(
+                                            "few(9.6, '2024-01-31', NULL, 'low')",
+                                            "few(2 * (3 + 4), timestamp '2024-01-31 10:00', true, 'medium')",
+                                            "few(1)",
+                                            "few('1'::text, NULL, NULL, NULL)",
+                                            "few(1, NULL, NULL, 'none')",
+                                            "missing")
+                                    .map(call -> Probe.of("EXECUTE " + call))
+                                    .toList(),
+                            "UTC",
+                            0);
+                    assertThat(executed.same()).isEqualTo(2);
+                    assertThat(executed.failedAlike()).hasSize(4);
+                });
     }
 
     private static byte[] binaryCopy(Connection connection, String query) throws SQLException {

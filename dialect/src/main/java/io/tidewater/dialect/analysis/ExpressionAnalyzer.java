@@ -274,11 +274,17 @@ final class ExpressionAnalyzer {
                     SqlState.DATATYPE_MISMATCH,
                     "cannot subscript type " + container.type().plain() + " because it does not support subscripting");
         }
-        return functions.call("#subscript", container, Casts.explicit(functions, index, SqlType.INT4));
+        return functions.call("#subscript", container, position(index));
     }
 
     private Expr bound(@Nullable Node node, int otherwise) {
-        return node == null ? Expr.integer(otherwise) : Casts.explicit(functions, analyze(node), SqlType.INT4);
+        return node == null ? Expr.integer(otherwise) : position(analyze(node));
+    }
+
+    private Expr position(Expr index) {
+        return index.type().kind().isNumber()
+                ? Casts.explicit(functions, index, SqlType.INT4)
+                : Coercion.require(functions, index, SqlType.INT4, "a subscript");
     }
 
     private Expr choice(Node.Case choice) {

@@ -24,6 +24,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -290,6 +291,11 @@ final class FromAnalyzer {
     private List<NamedValue> merge(JoinType type, Namespace left, Namespace right, List<String> names, List<Expr> on) {
         List<NamedValue> columns = new ArrayList<>();
         for (String name : names) {
+            if (Collections.frequency(names, name) > 1) {
+                throw new PgException(
+                        SqlState.DUPLICATE_COLUMN,
+                        "column name \"" + name + "\" appears more than once in USING clause");
+            }
             NamedValue first = shared(left, name, "left");
             NamedValue second = shared(right, name, "right");
             List<Expr> both = List.of(first.value(), second.value());

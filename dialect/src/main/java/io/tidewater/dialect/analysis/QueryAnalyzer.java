@@ -4,6 +4,7 @@ import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -106,6 +107,14 @@ final class QueryAnalyzer {
             throw new PgException(
                     SqlState.INVALID_RECURSION,
                     "recursive reference to query \"" + table.name() + "\" must not appear more than once");
+        }
+        if (next.select().from() instanceof Plan.Grouping grouping
+                && grouping.aggregates().stream()
+                        .anyMatch(each -> each.value() instanceof Aggregate call
+                                && !call.function().equals("any_value"))) {
+            throw new PgException(
+                    SqlState.INVALID_RECURSION,
+                    "aggregate functions are not allowed in a recursive query's recursive term");
         }
         List<SqlType> types = commonTypes("UNION", List.of(first.values(), next.values()));
         for (int i = 0; i < slots.size(); i++) {

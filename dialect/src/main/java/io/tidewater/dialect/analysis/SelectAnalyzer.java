@@ -88,6 +88,13 @@ final class SelectAnalyzer {
         from = rows;
         columns = rows.names().columns();
         sortBy(analysis.expressions(outer.inner(rows.names())));
+        if (query.body() instanceof Query.Combination
+                && !order.stream()
+                        .allMatch(key -> columns.stream()
+                                .anyMatch(column -> column.value().equals(key.value())))) {
+            throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
+                    .withDetail("Only result column names can be used, not expressions or functions.");
+        }
         return finish();
     }
 
@@ -109,7 +116,7 @@ final class SelectAnalyzer {
                         SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + position + " is not in select list");
             }
             return Optional.of(columns.get(position - 1).value());
-        } else if (node instanceof Node.Numeral || node instanceof Node.Text) {
+        } else if (node instanceof Node.Numeral || node instanceof Node.Text || node instanceof Node.Truth) {
             throw new PgException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
         } else if (node instanceof Node.Name(List<String> parts, int _) && parts.size() == 1) {
             List<NamedValue> distinct = columns.stream()

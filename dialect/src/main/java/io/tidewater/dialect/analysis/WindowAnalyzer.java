@@ -61,12 +61,13 @@ final class WindowAnalyzer {
         Node.Window base = expand(named, depthLeft - 1);
         if (!window.partition().isEmpty()
                 || (!window.order().isEmpty() && !base.order().isEmpty())
-                || (window.frame() != null && base.frame() != null)) {
+                || (window.copy() && base.frame() != null)) {
             throw new PgException(
                     SqlState.WINDOWING_ERROR, "cannot override a clause of window \"" + window.base() + "\"");
         }
         return new Node.Window(
                 null,
+                false,
                 base.partition(),
                 window.order().isEmpty() ? base.order() : window.order(),
                 window.frame() == null ? base.frame() : window.frame());

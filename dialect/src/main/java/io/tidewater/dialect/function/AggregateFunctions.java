@@ -144,7 +144,8 @@ final class AggregateFunctions {
     }
 
     private static Expr extreme(Site site, String name) {
-        Expr value = Set.of(Kind.VARCHAR, Kind.NAME).contains(site.at(0).type().kind())
+        Expr value = Set.of(Kind.VARCHAR, Kind.NAME, Kind.CHAR)
+                        .contains(site.at(0).type().kind())
                 ? site.cast(site.at(0), SqlType.TEXT)
                 : site.at(0);
         if (value.type().is(Kind.RECORD)

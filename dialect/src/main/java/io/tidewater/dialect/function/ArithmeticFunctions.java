@@ -105,8 +105,14 @@ final class ArithmeticFunctions {
         table.scalar("trunc(float8) float8").sql("trunc($0)");
         table.scalar("sign(float8) float8").sql("CAST(sign($0) AS DOUBLE)");
         table.scalar("sqrt |/(float8) float8")
-                .sql("sqrt(CASE WHEN $0 < 0 THEN " + EngineErrors.raise(Transcendentals.negativeRoot())
-                        + " ELSE $0 END)");
+                .fast("sqrt(CASE WHEN $0 < 0 THEN " + EngineErrors.raise(Transcendentals.negativeRoot())
+                        + " ELSE $0 END)")
+                .java((Double a) -> {
+                    if (a < 0) {
+                        throw Transcendentals.negativeRoot();
+                    }
+                    return Math.sqrt(a);
+                });
         // Java checks the arguments. The engine calls the machine's C library, as PostgreSQL does, for the same last
         // digit.
         table.scalar("exp(float8)").as("\"#exp\"(\"#exponent\"($1))");

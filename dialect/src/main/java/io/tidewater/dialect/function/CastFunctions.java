@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The building blocks of {@link Casts} and {@link TextForms}. */
 final class CastFunctions {
-    private static final int FLOAT4_DIGITS = 6;
-    private static final int FLOAT8_DIGITS = 15;
+    static final int FLOAT4_DIGITS = 6;
+    static final int FLOAT8_DIGITS = 15;
 
     private CastFunctions() {}
 

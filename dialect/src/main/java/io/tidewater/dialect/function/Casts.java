@@ -3,6 +3,7 @@ package io.tidewater.dialect.function;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
@@ -14,6 +15,10 @@ import io.tidewater.pgwire.UserType;
 public final class Casts {
     /** Up to here a decimal's digits and its power of ten are both exact as doubles, and so is their quotient. */
     private static final int DOUBLE_DIGITS = 15;
+
+    /** The engine would drop a bare cast from a comparison, and so miss a value that is out of range. */
+    private static final Operation NARROW =
+            Operation.sql("narrow", "add(CAST($0 AS $T), CAST(0 AS $T))").computedBy(a -> a.get(0));
 
     private Casts() {}
 
@@ -95,10 +100,16 @@ public final class Casts {
 
     private static Expr toText(Functions functions, Expr value, SqlType to) {
         Expr text = switch (value.type().kind()) {
-            case BOOL -> Call.of(FunctionTable.operation("#bool_to_text"), SqlType.TEXT, value);
+            case BOOL ->
+                to.is(Kind.NAME)
+                        ? TextForms.print(functions, value)
+                        : Call.of(FunctionTable.operation("#bool_to_text"), SqlType.TEXT, value);
             case BPCHAR -> functions.call("rtrim", Core.relabel(value, SqlType.TEXT));
             // Unlike its text, the cast of an inet always shows the mask.
-            case OPAQUE -> value.type().identity() == PrintedType.INET ? functions.call("#inet_to_text", value) : value;
+            case OPAQUE ->
+                value.type().identity() == PrintedType.INET && !to.is(Kind.NAME)
+                        ? functions.call("#inet_to_text", value)
+                        : value;
             default -> TextForms.print(functions, value);
         };
         if (to.is(Kind.CHAR) && value.type().kind().isNumber()) {
@@ -113,6 +124,9 @@ public final class Casts {
             if (to.is(Kind.NUMERIC)) {
                 return Call.of(
                         Core.WIDEN, SqlType.numeric(source == Kind.INT2 ? 5 : source == Kind.INT4 ? 10 : 19, 0), value);
+            }
+            if (to.kind().isInteger() && to.kind().compareTo(source) < 0 && !Core.returnsSet(value)) {
+                return Call.of(NARROW, to, value);
             }
             return Call.of(
                     to.kind().isInteger() && to.kind().compareTo(source) > 0 ? Core.WIDEN : Core.CONVERT, to, value);

@@ -1,6 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
@@ -40,7 +39,8 @@ final class EnumFunctions {
         Expr unknown = functions.inline(
                 "\"#fail\"('55000', 'the order of the label \"' || $1::text || '\" has not been mirrored')::int4",
                 List.of(value));
-        return Call.of(Core.COALESCE, SqlType.INT4, functions.call("#position", all(value.type()), value), unknown);
+        Expr place = functions.call("#position", all(value.type()), Choices.once(value));
+        return Core.when(Core.isNull(place), unknown, place);
     }
 
     private static Expr all(SqlType type) {

@@ -20,7 +20,7 @@ final class FloatAggregates {
     private static final int SMALL_GROUP = 1000;
 
     private static final int MAX_FRAME_OFFSET = 1000;
-    private static final int MAX_COLLECTED = 10_000_000;
+    private static final int MAX_COLLECTED = 5_000_000;
 
     private FloatAggregates() {}
 
@@ -50,7 +50,8 @@ final class FloatAggregates {
                 .over("float4 float8")
                 .sql(
                         "CASE WHEN NOT isfinite($0) THEN 3 WHEN abs($0) > 1e140 THEN 6 WHEN NOT signbit($0) THEN 2 WHEN $0 <= 0 THEN 0 END");
-        table.scalar("#added_in_turn(E[]) E").sql("list_reduce($0, lambda a, b: a + b)");
+        table.scalar("#sum_float4(text) float4").java((String list) -> Moments.sum(list, true));
+        table.scalar("#sum_float8(text) float8").java((String list) -> Moments.sum(list, false));
         // The engine multiplies a constant by the number of rows, which rounds only once.
         table.scalar("#in_each_row(E) E").sql("CASE WHEN random() >= 0 THEN $0 END");
         table.scalar("#list_text(any) text").sql("CAST($0 AS VARCHAR)");
@@ -78,7 +79,9 @@ final class FloatAggregates {
                 || (value.type().is(Kind.FLOAT4) && site.clauses().window() == null);
 
         Expr sum = inTurn
-                ? site.call("#added_in_turn", collected(complete(site), value))
+                ? site.call(
+                        "#sum_" + value.type().kind().catalogName(),
+                        site.call("#list_text", collected(complete(site), value)))
                 : AggregateFunctions.total(
                         site, value.isKnownEarly() ? site.call("#in_each_row", value) : value, value.type());
 

@@ -10,6 +10,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.UserType;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -19,7 +20,14 @@ final class JsonBuilders {
 
     static void define(FunctionTable table) {
         both(table::scalar, "to_T(any)", site -> json(site, site.at(0)));
-        table.scalar("row_to_json array_to_json(any)").as("to_json($1)");
+        table.scalar("array_to_json(E[])").as("to_json($1)");
+        table.scalar("row_to_json(any)").by(site -> {
+            if (!site.at(0).type().is(Kind.RECORD)) {
+                throw Resolution.missing(
+                        "row_to_json", false, List.of(site.at(0).type()));
+            }
+            return site.inline("to_json($1)");
+        });
         both(
                 table::scalar,
                 "T_build_array(any...)",
@@ -105,6 +113,11 @@ final class JsonBuilders {
     }
 
     private static Expr member(Site site, Expr key, String colon, Expr value) {
+        if (Set.of(Kind.ARRAY, Kind.RECORD, Kind.JSON, Kind.JSONB)
+                .contains(key.type().kind())) {
+            throw new PgException(
+                    SqlState.INVALID_PARAMETER_VALUE, "key value must be scalar, not array, composite, or json");
+        }
         Expr name = site.inline(
                 "coalesce(\"#quote\"($1::json #>> '{}'), \"#fail\"('22004', 'null value not allowed for object key'))",
                 json(site, key));

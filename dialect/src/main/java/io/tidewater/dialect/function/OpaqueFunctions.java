@@ -3,6 +3,7 @@ package io.tidewater.dialect.function;
 import com.google.common.base.CharMatcher;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
@@ -99,10 +100,28 @@ final class OpaqueFunctions {
         TypeIdentity type = value.type().identity();
         if (type == PrintedType.INET || type == PrintedType.CIDR) {
             return functions.call("#inet_key", value);
+        } else if (ignoresCase(value.type())) {
+            return functions.call("lower", Core.relabel(value, SqlType.TEXT));
         } else if (ORDERED_AS_TEXT.contains(type) || (!ordered && EQUAL_AS_TEXT.contains(type))) {
             return value;
         }
         throw PgException.unsupported((ordered ? "ordering" : "comparing") + " values of type " + value.type());
+    }
+
+    static boolean ignoresCase(SqlType type) {
+        return type.is(Kind.OPAQUE)
+                && type.identity() instanceof UserType user
+                && user.typeName().equals("citext");
+    }
+
+    /** Whether {@code value || 'literal'} may mean an operator of the type's own, and not that of text. */
+    static boolean mayConcatenate(SqlType type) {
+        return type.is(Kind.OPAQUE)
+                && !ignoresCase(type)
+                && (type.identity() instanceof UserType
+                        || Set.<TypeIdentity>of(
+                                        PrintedType.BIT, PrintedType.VARBIT, PrintedType.TSVECTOR, PrintedType.TSQUERY)
+                                .contains(type.identity()));
     }
 
     /** Whether the stored text, which shows instants in UTC, may not be what this session should see. */

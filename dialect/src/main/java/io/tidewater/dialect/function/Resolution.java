@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import com.google.common.base.Splitter;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -16,6 +18,12 @@ import java.util.stream.Stream;
 
 /** Chooses among overloads by the steps of the chapter on type conversion in PostgreSQL's manual. */
 final class Resolution {
+    /** These take their type from their first argument, and do not fall back on text. */
+    private static final Set<String> NEED_A_TYPE = Set.copyOf(
+            Splitter.on(' ')
+                    .splitToList(
+                            "to_json to_jsonb json_agg jsonb_agg array_agg unnest cardinality array_length array_lower array_upper array_to_string lag lead first_value last_value nth_value"));
+
     private Resolution() {}
 
     static Overload choose(String name, List<Overload> overloads, List<SqlType> types) {
@@ -30,6 +38,14 @@ final class Resolution {
             throw PgException.unsupported(describe(name, false, types));
         } else if (candidates.isEmpty()) {
             throw missing(name, operator, types);
+        }
+        if (name.equals("||")
+                && types.contains(SqlType.UNKNOWN)
+                && types.stream().anyMatch(OpaqueFunctions::mayConcatenate)) {
+            throw missing(name, true, types);
+        } else if (NEED_A_TYPE.contains(name) && types.getFirst().is(Kind.UNKNOWN) && types.size() < 3) {
+            throw new PgException(
+                    SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         }
         List<SqlType> assumed = assumeAlike(types);
         if (operator) {

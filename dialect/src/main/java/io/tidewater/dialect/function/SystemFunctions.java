@@ -100,20 +100,17 @@ final class SystemFunctions {
                  ORDER BY n.nspname LIMIT 1)::regclass""");
         table.scalar("#read_regclass(text)").by(site -> {
             Expr fixed = site.call("#fixed_id", site.at(0));
-            return fixed.constant() != null
-                    ? fixed
-                    : site.inline(
-                            "coalesce($2, to_regclass($1)::oid, \"#fail\"('42P01', 'relation \"' || $1 || '\" does not exist')::oid)",
-                            site.at(0),
-                            fixed);
+            return fixed.constant() != null ? fixed : site.inline("""
+        CASE WHEN $2 IS NOT NULL THEN $2 WHEN to_regclass($1) IS NOT NULL THEN to_regclass($1)::oid
+            ELSE "#fail"('42P01', 'relation "' || $1 || '" does not exist')::oid END""", site.at(0), fixed);
         });
         table.scalar("#print_regclass(regclass)").as("""
                 coalesce((SELECT CASE WHEN n.nspname IN ('pg_catalog', 'public') THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname)
                   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1::oid),
                   CASE WHEN $1::oid = 0 THEN '-' ELSE $1::oid::text END)""");
         table.scalar("#read_regnamespace(text)").as("""
-                coalesce((SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = "#name_part"($1, 1)),
-                  "#fail"('3F000', 'schema "' || $1 || '" does not exist')::oid)""");
+                (SELECT CASE WHEN count(*) = 1 THEN max(oid) ELSE "#fail"('3F000', 'schema "' || $1 || '" does not exist')::oid END
+                FROM pg_catalog.pg_namespace WHERE nspname = "#name_part"($1, 1))""");
         table.scalar("#print_regnamespace(regnamespace)")
                 .as("(SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1::oid)");
         table.scalar("to_regtype(text)").as("""

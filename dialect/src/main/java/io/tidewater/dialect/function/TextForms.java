@@ -10,6 +10,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.PrintedType;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,13 @@ public final class TextForms {
 
     /** A column, from the slot in which a scan delivers it. */
     public static Expr fromScan(Functions functions, Slot slot, SqlType type) {
-        if (type.is(Kind.OID)) {
-            // A real PostgreSQL's oid columns are mirrored as text.
-            return Call.of(Core.CONVERT, type, slot);
+        if (type.is(Kind.OPAQUE) && type.identity() == PgType.OID) {
+            return Call.of(Core.CONVERT, SqlType.OID, slot);
+        } else if (type.is(Kind.OPAQUE)
+                && type.identity() instanceof PrintedType printed
+                && printed.typeName().startsWith("reg")) {
+            // Capture reads names with no schema on its path.
+            return Core.relabel(functions.inline("regexp_replace($1::text, '^public\\.', '')", List.of(slot)), type);
         }
         if (type.scalar().is(Kind.OPAQUE) && OpaqueFunctions.dependsOnZone(functions, type.scalar())) {
             Expr text = OpaqueFunctions.inSessionZone(functions, slot, type.scalar());
@@ -86,8 +91,12 @@ public final class TextForms {
             case REGCLASS, REGTYPE, REGNAMESPACE -> Core.relabel(functions.call("#read_" + type, text), type);
             case ARRAY -> elements(functions, text, type, element -> read(functions, element, type.element()));
             case OPAQUE, RECORD, UNKNOWN -> {
+                if (OpaqueFunctions.ignoresCase(type)) {
+                    yield Core.relabel(text, type);
+                }
                 String name = "#read_" + type.identity().typeName();
-                if (!(type.identity() instanceof PrintedType)
+                if (!(type.identity() instanceof PrintedType printed)
+                        || printed.typeName().startsWith("reg")
                         || FunctionTable.overloads(name).isEmpty()) {
                     throw PgException.unsupported("reading a value of type " + type + " from text");
                 }

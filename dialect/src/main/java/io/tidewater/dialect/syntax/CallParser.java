@@ -121,7 +121,7 @@ final class CallParser {
     }
 
     private Node.Window over() {
-        return in().peekSymbol("(") ? window() : new Node.Window(in().expectName(), List.of(), List.of(), null);
+        return in().peekSymbol("(") ? window() : new Node.Window(in().expectName(), false, List.of(), List.of(), null);
     }
 
     Node.Window window() {
@@ -133,6 +133,7 @@ final class CallParser {
             List<Query.SortItem> order = parser.queries.orderBy();
             return new Node.Window(
                     base,
+                    true,
                     partition,
                     order,
                     parser.accept(Frame.Unit.values()).map(this::frame).orElse(null));

@@ -86,9 +86,10 @@ public sealed interface Node {
         public static final Clauses NONE = new Clauses(false, false, List.of(), false, null, null);
     }
 
-    /** A window, which may start from the named one {@code base}. */
+    /** A window, which may be the named one {@code base}, or start from a {@code copy} of it. */
     record Window(
             @Nullable String base,
+            boolean copy,
             List<Node> partition,
             List<Query.SortItem> order,
             @Nullable Frame frame) {}

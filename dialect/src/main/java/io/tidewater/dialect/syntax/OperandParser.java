@@ -176,7 +176,9 @@ final class OperandParser {
         if (!in().peekSymbol("(")) {
             return new Node.Name(parts, offset);
         }
-        if (parts.size() == 2 && Set.of("pg_catalog", "information_schema").contains(parts.getFirst())) {
+        if (parts.size() == 2
+                && parts.getFirst().equals(parts.getLast().startsWith("_pg_") ? "information_schema" : "pg_catalog")
+                && !Set.of("coalesce", "nullif", "greatest", "least").contains(parts.getLast())) {
             parts.removeFirst();
         }
         return parser.calls.call(String.join(".", parts), offset);

@@ -62,7 +62,10 @@ final class OperatorParser {
             for (Level level = peekLevel(); level != null && level.compareTo(least) >= 0; level = peekLevel()) {
                 parser.deepen();
                 left = infix(left, level);
-                if (level == Level.COMPARISON && peekLevel() == level && !(left instanceof Node.Quantified)) {
+                if ((level == Level.COMPARISON
+                                || (level == Level.PATTERN && !in().peek(-1).isSymbol(")")))
+                        && peekLevel() == level
+                        && !(left instanceof Node.Quantified)) {
                     throw in().syntaxError();
                 }
             }

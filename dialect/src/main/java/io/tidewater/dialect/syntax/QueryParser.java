@@ -89,6 +89,11 @@ final class QueryParser {
         if (with.isEmpty() && order.isEmpty() && limit == null && offset == null) {
             return inner;
         }
+        if ((!order.isEmpty() && !inner.order().isEmpty())
+                || (limit != null && inner.limit() != null)
+                || (offset != null && inner.offset() != null)) {
+            throw new PgException(SqlState.SYNTAX_ERROR, "multiple ORDER BY, LIMIT or OFFSET clauses not allowed");
+        }
         boolean bare =
                 inner.with().isEmpty() && inner.order().isEmpty() && inner.limit() == null && inner.offset() == null;
         return new Query(

@@ -85,8 +85,18 @@ public record SqlType(
             case TIMESTAMPTZ -> TIMESTAMPTZ;
             case UUID -> of(Kind.UUID);
             case JSON -> of(Kind.JSON);
-            case OTHER -> parse(type.sourceName());
+            case OTHER -> stored(parse(type.sourceName()));
         };
+    }
+
+    /** The source's object ids are stored as their text, and do not point into the mirror's catalog. */
+    private static SqlType stored(SqlType type) {
+        if (type.kind.isObjectId()) {
+            return opaque(type.identity);
+        }
+        return type.scalar().kind.isObjectId() && !type.scalar().is(Kind.OID)
+                ? opaque(type.scalar().identity).array()
+                : type;
     }
 
     /** Reads a {@linkplain ColumnType#sourceName mirrored type's name}. An unknown one is opaque. */

@@ -22,8 +22,23 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
         return moments;
     }
 
+    /** The sum of a list, rounded after each value to a real or to a double. */
+    public static double sum(String list, boolean real) {
+        double sum = -0.0;
+        for (String number : NUMBERS.split(list)) {
+            sum = real ? (float) sum + Float.parseFloat(inJava(number)) : sum + parse(number);
+        }
+        return sum;
+    }
+
     private static double parse(String number) {
-        return Double.parseDouble(number.replace("inf", "Infinity").replace("nan", "NaN"));
+        return Double.parseDouble(inJava(number));
+    }
+
+    private static String inJava(String number) {
+        return Character.isDigit(number.charAt(number.length() - 1))
+                ? number
+                : number.replace("inf", "Infinity").replace("nan", "NaN");
     }
 
     /** The algorithm of Youngs and Cramer, which PostgreSQL rounds differently for one argument and for two. */

@@ -20,13 +20,11 @@ public final class NumberFormat {
 
     private NumberFormat() {}
 
-    private static final int DOUBLE_DIGITS = 15;
-
-    /** PostgreSQL rounds a double's exact binary value, and shows no more digits than a double has. */
-    public static String format(double value, String pattern) {
+    /** PostgreSQL rounds a float's exact binary value, and shows no more than its type's {@code digits}. */
+    public static String format(double value, int digits, String pattern) {
         int places = fraction(shape(pattern)).length();
-        if (!Double.isFinite(value) || Math.abs(value) + 1 >= Math.pow(10, DOUBLE_DIGITS - places)) {
-            throw PgException.unsupported("to_char of a double with more than " + DOUBLE_DIGITS + " digits");
+        if (!Double.isFinite(value) || Math.abs(value) + 1 >= Math.pow(10, digits - places)) {
+            throw PgException.unsupported("to_char of a float with more than " + digits + " digits");
         }
         BigDecimal rounded = new BigDecimal(value).setScale(places, RoundingMode.HALF_EVEN);
         return format(rounded, Math.copySign(1, value) < 0, pattern);

@@ -3,7 +3,7 @@ SELECT nspname, typname FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnames
 SELECT t.typname AS name, pg_catalog.pg_type_is_visible(t.oid) AS visible, n.nspname AS schema, l.labels FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace LEFT OUTER JOIN (SELECT enumtypid, array_agg(CAST(enumlabel AS TEXT) ORDER BY enumsortorder) AS labels FROM pg_catalog.pg_enum GROUP BY enumtypid) l ON t.oid = l.enumtypid WHERE t.typtype = 'e' AND typname <> 'product_state' ORDER BY 3, 1
 SELECT enumlabel FROM pg_enum WHERE enumtypid = 'severity'::regtype ORDER BY enumsortorder
 SELECT to_regtype('public.plan')::text, to_regtype('plan[]')::text, to_regtype('nothing'), 'inet'::regtype, 'time with time zone'::regtype, 'int[]'::regtype, pg_typeof(former_plans) FROM accounts
-SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute WHERE attrelid IN ('events'::regclass, 'public.tickets'::regclass, 'readings'::regclass) AND attnum > 0 AND attname !~ '_at$|flags' AND NOT attisdropped
+SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute WHERE attrelid IN ('events'::regclass, 'public.tickets'::regclass, 'readings'::regclass) AND attnum > 0 AND attname !~ '_at$|flags|labels' AND NOT attisdropped
 SELECT column_name, data_type, udt_schema, udt_name, character_maximum_length, numeric_precision, numeric_scale, datetime_precision, is_nullable FROM information_schema.columns WHERE table_name IN ('accounts', 'events') ORDER BY table_name, ordinal_position
 SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' AND table_name IN ('accounts', 'events')
 SELECT quote_ident(table_name) AS "table" FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog') AND table_name = 'readings' AND quote_ident(table_schema) IN (SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END FROM generate_series(array_lower(string_to_array(current_setting('search_path'), ','), 1), array_upper(string_to_array(current_setting('search_path'), ','), 1)) AS i, string_to_array(current_setting('search_path'), ',') s)
@@ -18,3 +18,7 @@ SELECT a.attname FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid 
 SELECT c.relname, has_table_privilege(c.oid, 'SELECT'), has_column_privilege(c.oid, a.attname, 'SELECT'), has_schema_privilege(c.relnamespace, 'USAGE') FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND attnum = 1 WHERE relname = 'events'
 SELECT typname, typtype, typcategory, typelem, typarray FROM pg_type WHERE typname IN ('inet', '_inet', 'daterange', 'record', 'money', 'int4')
 SELECT t.typname, r.rngsubtype::regtype FROM pg_type t JOIN pg_range r ON t.oid = r.rngtypid WHERE typname = 'tstzrange'
+SELECT 'events'::regclass, 'public'::regnamespace, ARRAY['int4'::regtype], ROW(1, 'a b')
+SELECT * FROM oddities
+SELECT id, o > 4, r::text, email = 'ada@EXAMPLE.com', email || '!', ms < '{é}', m < 'é'::"A Mood" FROM oddities WHERE m IS NOT NULL
+SELECT count(DISTINCT email), min(m), max(o) FROM oddities

@@ -257,3 +257,7 @@ SELECT to_timestamp('2024-03-10 02:30-00:30', 'YYYY-MM-DD HH24:MITZH:TZM'), to_t
 SELECT count(*) FROM events e TABLESAMPLE SYSTEM (0) RIGHT JOIN tickets TABLESAMPLE BERNOULLI (100) ON e.id = tickets.id
 SELECT count(*) BETWEEN 200 AND 400 FROM events TABLESAMPLE BERNOULLI (50)
 SELECT count(*) FROM events TABLESAMPLE SYSTEM (101)
+SELECT flags || '1' FROM tickets
+SELECT ip::name, ok::name, ip::varchar, concat(ip), ip || '' FROM events
+SELECT to_char(12345.67::real, '99999.99')
+SELECT to_char(level, '990.99') FROM readings WHERE sensor = 'boiler'

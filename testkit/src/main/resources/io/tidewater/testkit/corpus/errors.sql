@@ -70,3 +70,16 @@ SELECT id COLLATE "C" FROM pairs
 SELECT 1::float(54)
 SELECT 1::numeric(3, 2, 1)
 SELECT nowhere.pairs.id FROM pairs
+SELECT * FROM pairs ORDER BY true
+SELECT id FROM pairs UNION SELECT a FROM pairs ORDER BY id + 1
+SELECT to_json('a')
+SELECT array_length('{1}', 1)
+SELECT row_to_json(id) FROM pairs
+SELECT json_build_object(ARRAY[1], 1)
+SELECT * FROM pairs a JOIN pairs b USING (id, id)
+SELECT sizes[true] FROM products
+(SELECT 1 LIMIT 1) LIMIT 2
+SELECT 1 BETWEEN 0 AND 2 BETWEEN false AND true
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT max(n) + 1 FROM r HAVING max(n) < 3) SELECT * FROM r
+SELECT sum(id) OVER (w) FROM pairs WINDOW w AS (ORDER BY id ROWS 1 PRECEDING)
+SELECT id FROM edges WHERE i4::smallint = 1
