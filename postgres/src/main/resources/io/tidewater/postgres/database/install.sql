@@ -1,6 +1,5 @@
 -- What Tidewater keeps in a mirrored database. @mirror@ stands for the name that its schema, publication and slot share.
 -- Running this again changes nothing. Only the event triggers at its end need more than an ordinary role.
-
 CREATE SCHEMA IF NOT EXISTS @mirror@;
 
 CREATE TABLE IF NOT EXISTS @mirror@.settings (
@@ -20,7 +19,10 @@ CREATE TABLE IF NOT EXISTS @mirror@.former_identities (relation regclass PRIMARY
 
 -- What capture adds to a place in the log, and when the server had started on which it last checked that.
 CREATE TABLE IF NOT EXISTS @mirror@.history (
-  only_row boolean PRIMARY KEY DEFAULT true, position_shift bigint NOT NULL, server_start timestamptz NOT NULL);
+  only_row boolean PRIMARY KEY DEFAULT true,
+  position_shift bigint NOT NULL,
+  server_start timestamptz NOT NULL
+);
 
 -- Always empty. Inserting a row makes on_commit run when the transaction commits.
 CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
@@ -43,8 +45,10 @@ BEGIN
 END $$;
 
 -- For tidewater.min_position: a position that the mirror reaches only with every commit so far.
-CREATE OR REPLACE FUNCTION @mirror@.current_position() RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION @mirror@.current_position () RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
 DECLARE shift bigint := (SELECT position_shift FROM @mirror@.history WHERE server_start = pg_postmaster_start_time());
 BEGIN
   IF shift IS NULL THEN
@@ -56,7 +60,7 @@ END $$;
 
 -- The stream of an open transaction does not say which subtransaction wrote a message, so the prefix ends in its id.
 -- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
-CREATE OR REPLACE FUNCTION @mirror@.emit(message json) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE sql AS $$
   SELECT pg_logical_emit_message(true, '', '') WHERE message->>'kind' <> 'tick';
   SELECT pg_logical_emit_message(true, message_prefix || CASE WHEN message->>'kind' = 'tick' THEN '' ELSE (
       SELECT transactionid::text FROM pg_locks
@@ -65,24 +69,24 @@ CREATE OR REPLACE FUNCTION @mirror@.emit(message json) RETURNS void LANGUAGE sql
 $$;
 
 -- The tables that hold a table's rows: its partitions, or itself. One that is being detached is its own root.
-CREATE OR REPLACE FUNCTION @mirror@.leaves(root oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.leaves (root oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
   SELECT relid::oid FROM pg_partition_tree(root) WHERE isleaf AND pg_partition_root(relid) = root
   UNION SELECT oid FROM pg_class WHERE oid = root AND relkind = 'r'
 $$;
 
 -- The columns that logical decoding sends.
-CREATE OR REPLACE FUNCTION @mirror@.sent_columns(root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.sent_columns (root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
   SELECT * FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
     AND (attgenerated = '' OR (attgenerated = 's' AND current_setting('server_version_num')::int >= 180000))
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns(root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns (root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
   SELECT * FROM @mirror@.sent_columns(root)
   WHERE attnum NOT IN (SELECT number FROM @mirror@.excluded_columns WHERE relation = root)
 $$;
 
 -- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while.
-CREATE OR REPLACE FUNCTION @mirror@.key(root oid) RETURNS smallint[] LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.key (root oid) RETURNS smallint[] LANGUAGE sql STABLE AS $$
   SELECT coalesce((
     SELECT conkey FROM pg_constraint
     WHERE conrelid = root AND contype = 'p' AND NOT condeferrable
@@ -90,18 +94,18 @@ CREATE OR REPLACE FUNCTION @mirror@.key(root oid) RETURNS smallint[] LANGUAGE sq
 $$;
 
 -- PostgreSQL refuses to update a published table that has one of these under REPLICA IDENTITY FULL.
-CREATE OR REPLACE FUNCTION @mirror@.has_virtual_column(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.has_virtual_column (root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated = 'v' AND NOT attisdropped)
 $$;
 
 -- Whether the role that installed the mirror may alter and publish a table.
-CREATE OR REPLACE FUNCTION @mirror@.owns(relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.owns (relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT pg_has_role(n.nspowner, c.relowner, 'USAGE') AND has_schema_privilege(n.nspowner, c.relnamespace, 'USAGE')
   FROM pg_class c, pg_namespace n WHERE c.oid = relation AND n.nspname = '@mirror@'
 $$;
 
 -- The statements that would let that role mirror a table or partition.
-CREATE OR REPLACE FUNCTION @mirror@.missing_grants(relation oid) RETURNS SETOF text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.missing_grants (relation oid) RETURNS SETOF text LANGUAGE sql STABLE AS $$
   SELECT fix FROM pg_class c, pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner, LATERAL (VALUES
     (pg_has_role(r.oid, c.relowner, 'USAGE'), format('GRANT %s TO %I', c.relowner::regrole, r.rolname)),
     (has_schema_privilege(r.oid, c.relnamespace, 'USAGE'),
@@ -113,7 +117,7 @@ CREATE OR REPLACE FUNCTION @mirror@.missing_grants(relation oid) RETURNS SETOF t
 $$;
 
 -- Why a table is not mirrored, or null if it is.
-CREATE OR REPLACE FUNCTION @mirror@.obstacle(root oid) RETURNS text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.obstacle (root oid) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT CASE
     WHEN c.oid IS NULL OR c.relkind NOT IN ('r', 'p') OR c.relispartition OR c.relpersistence = 't'
       OR n.nspname ~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)'
@@ -137,19 +141,19 @@ CREATE OR REPLACE FUNCTION @mirror@.obstacle(root oid) RETURNS text LANGUAGE sql
 $$;
 
 -- An update must log the old row where the mirror has no key, or where it may omit an unchanged large value.
-CREATE OR REPLACE FUNCTION @mirror@.needs_old_rows(root oid, leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.needs_old_rows (root oid, leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT NOT @mirror@.has_virtual_column(root)
     AND (reltoastrelid <> 0 OR relreplident IN ('n', 'i') OR @mirror@.key(root) = '{}')
   FROM pg_class WHERE oid = leaf
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.is_published(leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.is_published (leaf oid) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
     WHERE p.pubname = '@mirror@' AND r.prrelid = leaf)
 $$;
 
 -- Whether the publication passes on every change of the tables in it.
-CREATE OR REPLACE FUNCTION @mirror@.publishes_all() RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.publishes_all () RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_publication p
     WHERE pubname = '@mirror@' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
       AND to_json(p) ->> 'pubgencols' IS DISTINCT FROM 'n'
@@ -157,12 +161,12 @@ CREATE OR REPLACE FUNCTION @mirror@.publishes_all() RETURNS boolean LANGUAGE sql
 $$;
 
 -- Whether the log is being told all that the mirror needs.
-CREATE OR REPLACE FUNCTION @mirror@.is_intact() RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.is_intact () RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT count(*) = 4 AND @mirror@.publishes_all() FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'
 $$;
 
 -- Partitions and children take their parent's exclusions, and keep them when they part from it.
-CREATE OR REPLACE FUNCTION @mirror@.note_exclusions(root oid) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.note_exclusions (root oid) RETURNS void LANGUAGE sql AS $$
   WITH RECURSIVE ancestors(oid) AS (SELECT root UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid),
   names AS (
     SELECT a.attname FROM ancestors JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -175,7 +179,7 @@ CREATE OR REPLACE FUNCTION @mirror@.note_exclusions(root oid) RETURNS void LANGU
   ON CONFLICT DO NOTHING
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.restore_identity(leaf oid) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.restore_identity (leaf oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE former @mirror@.former_identities;
 BEGIN
   DELETE FROM @mirror@.former_identities WHERE relation = leaf RETURNING * INTO former;
@@ -186,8 +190,10 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.guard() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION @mirror@.guard () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_get_replication_slots(), @mirror@.settings
       WHERE slot_name = '@mirror@' AND pg_current_wal_lsn() - confirmed_flush_lsn > guard_bytes) THEN
@@ -200,7 +206,7 @@ END $$;
 
 -- Changing the publication locks it until the commit. Without this, one long transaction that created a table would
 -- keep everyone else from creating one.
-CREATE OR REPLACE FUNCTION @mirror@.lock_publication(patiently boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.lock_publication (patiently boolean) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE id bigint := hashtextextended('@mirror@', 1);
 BEGIN
   IF patiently THEN PERFORM pg_advisory_xact_lock(id); END IF;
@@ -212,7 +218,7 @@ BEGIN
 END $$;
 
 -- Brings a table and its partitions in line with the settings: publication, replica identity and guard.
-CREATE OR REPLACE FUNCTION @mirror@.prepare(root oid) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.prepare (root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   was_preparing text := current_setting('tidewater.preparing', true);
   wanted boolean;
@@ -262,8 +268,10 @@ BEGIN
   PERFORM set_config('tidewater.preparing', coalesce(was_preparing, ''), true);
 END $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.describe_column(a pg_attribute) RETURNS json LANGUAGE sql STABLE
-SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION @mirror@.describe_column (a pg_attribute) RETURNS json LANGUAGE sql STABLE
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
   WITH RECURSIVE under(type, typmod) AS (
     SELECT a.atttypid, a.atttypmod
     UNION ALL SELECT t.typbasetype, t.typtypmod FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype = 'd')
@@ -279,7 +287,7 @@ SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- What decides how stored values print: the labels of enums and the fields of composites, however deeply nested.
-CREATE OR REPLACE FUNCTION @mirror@.spellings(root oid) RETURNS json LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.spellings (root oid) RETURNS json LANGUAGE sql STABLE AS $$
   WITH RECURSIVE used(type) AS (
     SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE atttypid >= 16384
     UNION SELECT part FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
@@ -296,7 +304,7 @@ CREATE OR REPLACE FUNCTION @mirror@.spellings(root oid) RETURNS json LANGUAGE sq
 $$;
 
 -- A mirrored table's shape, or null for any other.
-CREATE OR REPLACE FUNCTION @mirror@.describe(root oid) RETURNS json LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.describe (root oid) RETURNS json LANGUAGE sql STABLE AS $$
   SELECT json_build_object(
     'oid', root::bigint, 'namespace', n.nspname, 'name', c.relname, 'key', @mirror@.key(root),
     'columns', ARRAY(SELECT @mirror@.describe_column(a) FROM @mirror@.mirrored_columns(root) a ORDER BY attnum),
@@ -306,8 +314,17 @@ CREATE OR REPLACE FUNCTION @mirror@.describe(root oid) RETURNS json LANGUAGE sql
 $$;
 
 -- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
-CREATE OR REPLACE FUNCTION @mirror@.announce(root oid) RETURNS void LANGUAGE plpgsql
-SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET TimeZone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex' AS $$
+CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql
+SET
+  DateStyle = 'ISO'
+SET
+  IntervalStyle = 'postgres'
+SET
+  TimeZone = 'UTC'
+SET
+  extra_float_digits = 3
+SET
+  bytea_output = 'hex' AS $$
 DECLARE leaves oid[];
 BEGIN
   IF @mirror@.obstacle(root) IS NULL THEN
@@ -330,7 +347,7 @@ BEGIN
 END $$;
 
 -- Announces tables, the tables that inherit from them and those that they are partitions of.
-CREATE OR REPLACE FUNCTION @mirror@.announce_all(relations oid[]) RETURNS bigint LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.announce_all (relations oid[]) RETURNS bigint LANGUAGE sql AS $$
   WITH RECURSIVE affected(oid) AS (
     SELECT unnest(relations)
     UNION SELECT i.inhrelid FROM affected JOIN pg_inherits i ON i.inhparent = affected.oid
@@ -340,8 +357,10 @@ CREATE OR REPLACE FUNCTION @mirror@.announce_all(relations oid[]) RETURNS bigint
     FROM pg_class c WHERE oid = ANY (ARRAY(SELECT oid FROM affected)) AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't') tables
 $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.on_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
 DECLARE named oid[];
 BEGIN
   IF current_setting('tidewater.preparing', true) = 'on' THEN RETURN; END IF;
@@ -393,8 +412,10 @@ BEGIN
   PERFORM @mirror@.announce_all(named);
 END $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.on_commit() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION @mirror@.on_commit () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
 BEGIN
   DELETE FROM @mirror@.commit_hook;
   PERFORM @mirror@.announce_all(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhdetachpending));
@@ -409,9 +430,14 @@ DO $$ BEGIN
   END IF;
 END $$;
 
-REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @mirror@ FROM PUBLIC;
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @mirror@
+FROM
+  PUBLIC;
+
 GRANT USAGE ON SCHEMA @mirror@ TO PUBLIC;
-GRANT EXECUTE ON FUNCTION @mirror@.current_position() TO PUBLIC;
+
+GRANT
+EXECUTE ON FUNCTION @mirror@.current_position () TO PUBLIC;
 
 DO $$
 DECLARE event text;

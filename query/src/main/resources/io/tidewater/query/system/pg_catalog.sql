@@ -1,211 +1,639 @@
 -- What clients read of PostgreSQL 15's catalog. SystemSchema parses this file, and CatalogRows fills the tables.
--- A table that nothing fills is empty, because a mirror has no such objects. A function without a body is computed by
--- the session.
-
+-- A table that nothing fills is empty, because a mirror has no such objects. The session computes each function
+-- whose language is internal.
 CREATE TABLE pg_catalog.pg_namespace (oid oid, nspname name, nspowner oid DEFAULT 10, nspacl text[]);
+
 CREATE TABLE pg_catalog.pg_class (
-    oid oid, relname name, relnamespace oid, reltype oid DEFAULT 0, reloftype oid DEFAULT 0, relowner oid DEFAULT 10,
-    relam oid DEFAULT 0, relfilenode oid DEFAULT 0, reltablespace oid DEFAULT 0, relpages int4 DEFAULT 0,
-    reltuples float4 DEFAULT '-1', relallvisible int4 DEFAULT 0, reltoastrelid oid DEFAULT 0,
-    relhasindex bool DEFAULT false, relisshared bool DEFAULT false, relpersistence "char" DEFAULT 'p', relkind "char",
-    relnatts int2, relchecks int2 DEFAULT 0, relhasrules bool DEFAULT false, relhastriggers bool DEFAULT false,
-    relhassubclass bool DEFAULT false, relrowsecurity bool DEFAULT false, relforcerowsecurity bool DEFAULT false,
-    relispopulated bool DEFAULT true, relreplident "char" DEFAULT 'd', relispartition bool DEFAULT false,
-    relrewrite oid DEFAULT 0, relacl text[], reloptions text[], relpartbound text);
+  oid oid,
+  relname name,
+  relnamespace oid,
+  reltype oid DEFAULT 0,
+  reloftype oid DEFAULT 0,
+  relowner oid DEFAULT 10,
+  relam oid DEFAULT 0,
+  relfilenode oid DEFAULT 0,
+  reltablespace oid DEFAULT 0,
+  relpages int4 DEFAULT 0,
+  reltuples float4 DEFAULT '-1',
+  relallvisible int4 DEFAULT 0,
+  reltoastrelid oid DEFAULT 0,
+  relhasindex bool DEFAULT false,
+  relisshared bool DEFAULT false,
+  relpersistence "char" DEFAULT 'p',
+  relkind "char",
+  relnatts int2,
+  relchecks int2 DEFAULT 0,
+  relhasrules bool DEFAULT false,
+  relhastriggers bool DEFAULT false,
+  relhassubclass bool DEFAULT false,
+  relrowsecurity bool DEFAULT false,
+  relforcerowsecurity bool DEFAULT false,
+  relispopulated bool DEFAULT true,
+  relreplident "char" DEFAULT 'd',
+  relispartition bool DEFAULT false,
+  relrewrite oid DEFAULT 0,
+  relacl text[],
+  reloptions text[],
+  relpartbound text
+);
+
 CREATE TABLE pg_catalog.pg_attribute (
-    attrelid oid, attname name, atttypid oid, attstattarget int4 DEFAULT '-1', attlen int2, attnum int2,
-    attndims int4 DEFAULT 0, attcacheoff int4 DEFAULT '-1', atttypmod int4, attbyval bool DEFAULT false,
-    attalign "char" DEFAULT 'i', attstorage "char" DEFAULT 'p', attcompression "char" DEFAULT '', attnotnull bool,
-    atthasdef bool DEFAULT false, atthasmissing bool DEFAULT false, attidentity "char" DEFAULT '',
-    attgenerated "char" DEFAULT '', attisdropped bool DEFAULT false, attislocal bool DEFAULT true,
-    attinhcount int4 DEFAULT 0, attcollation oid, attacl text[], attoptions text[], attfdwoptions text[]);
+  attrelid oid,
+  attname name,
+  atttypid oid,
+  attstattarget int4 DEFAULT '-1',
+  attlen int2,
+  attnum int2,
+  attndims int4 DEFAULT 0,
+  attcacheoff int4 DEFAULT '-1',
+  atttypmod int4,
+  attbyval bool DEFAULT false,
+  attalign "char" DEFAULT 'i',
+  attstorage "char" DEFAULT 'p',
+  attcompression "char" DEFAULT '',
+  attnotnull bool,
+  atthasdef bool DEFAULT false,
+  atthasmissing bool DEFAULT false,
+  attidentity "char" DEFAULT '',
+  attgenerated "char" DEFAULT '',
+  attisdropped bool DEFAULT false,
+  attislocal bool DEFAULT true,
+  attinhcount int4 DEFAULT 0,
+  attcollation oid,
+  attacl text[],
+  attoptions text[],
+  attfdwoptions text[]
+);
+
 CREATE TABLE pg_catalog.pg_type (
-    oid oid, typname name, typnamespace oid DEFAULT 11, typowner oid DEFAULT 10, typlen int2, typbyval bool DEFAULT false,
-    typtype "char" DEFAULT 'b', typcategory "char", typispreferred bool DEFAULT false, typisdefined bool DEFAULT true,
-    typdelim "char" DEFAULT ',', typrelid oid DEFAULT 0, typelem oid DEFAULT 0, typarray oid DEFAULT 0, typinput name,
-    typoutput name, typreceive name, typsend name, typalign "char" DEFAULT 'i', typstorage "char" DEFAULT 'p',
-    typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int4 DEFAULT '-1', typndims int4 DEFAULT 0,
-    typcollation oid, typdefaultbin text, typdefault text, typacl text[]);
+  oid oid,
+  typname name,
+  typnamespace oid DEFAULT 11,
+  typowner oid DEFAULT 10,
+  typlen int2,
+  typbyval bool DEFAULT false,
+  typtype "char" DEFAULT 'b',
+  typcategory "char",
+  typispreferred bool DEFAULT false,
+  typisdefined bool DEFAULT true,
+  typdelim "char" DEFAULT ',',
+  typrelid oid DEFAULT 0,
+  typelem oid DEFAULT 0,
+  typarray oid DEFAULT 0,
+  typinput name,
+  typoutput name,
+  typreceive name,
+  typsend name,
+  typalign "char" DEFAULT 'i',
+  typstorage "char" DEFAULT 'p',
+  typnotnull bool DEFAULT false,
+  typbasetype oid DEFAULT 0,
+  typtypmod int4 DEFAULT '-1',
+  typndims int4 DEFAULT 0,
+  typcollation oid,
+  typdefaultbin text,
+  typdefault text,
+  typacl text[]
+);
+
 CREATE TABLE pg_catalog.pg_index (
-    indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool DEFAULT true,
-    indnullsnotdistinct bool DEFAULT false, indisprimary bool DEFAULT true, indisexclusion bool DEFAULT false,
-    indimmediate bool DEFAULT true, indisclustered bool DEFAULT false, indisvalid bool DEFAULT true,
-    indcheckxmin bool DEFAULT false, indisready bool DEFAULT true, indislive bool DEFAULT true,
-    indisreplident bool DEFAULT false, indkey int2vector, indcollation oidvector, indclass oidvector,
-    indoption int2vector, indexprs text, indpred text);
+  indexrelid oid,
+  indrelid oid,
+  indnatts int2,
+  indnkeyatts int2,
+  indisunique bool DEFAULT true,
+  indnullsnotdistinct bool DEFAULT false,
+  indisprimary bool DEFAULT true,
+  indisexclusion bool DEFAULT false,
+  indimmediate bool DEFAULT true,
+  indisclustered bool DEFAULT false,
+  indisvalid bool DEFAULT true,
+  indcheckxmin bool DEFAULT false,
+  indisready bool DEFAULT true,
+  indislive bool DEFAULT true,
+  indisreplident bool DEFAULT false,
+  indkey int2vector,
+  indcollation oidvector,
+  indclass oidvector,
+  indoption int2vector,
+  indexprs text,
+  indpred text
+);
+
 CREATE TABLE pg_catalog.pg_constraint (
-    oid oid, conname name, connamespace oid, contype "char" DEFAULT 'p', condeferrable bool DEFAULT false,
-    condeferred bool DEFAULT false, convalidated bool DEFAULT true, conrelid oid, contypid oid DEFAULT 0, conindid oid,
-    conparentid oid DEFAULT 0, confrelid oid DEFAULT 0, confupdtype "char" DEFAULT ' ', confdeltype "char" DEFAULT ' ',
-    confmatchtype "char" DEFAULT ' ', conislocal bool DEFAULT true, coninhcount int4 DEFAULT 0,
-    connoinherit bool DEFAULT true, conkey int2[], confkey int2[], conbin text);
+  oid oid,
+  conname name,
+  connamespace oid,
+  contype "char" DEFAULT 'p',
+  condeferrable bool DEFAULT false,
+  condeferred bool DEFAULT false,
+  convalidated bool DEFAULT true,
+  conrelid oid,
+  contypid oid DEFAULT 0,
+  conindid oid,
+  conparentid oid DEFAULT 0,
+  confrelid oid DEFAULT 0,
+  confupdtype "char" DEFAULT ' ',
+  confdeltype "char" DEFAULT ' ',
+  confmatchtype "char" DEFAULT ' ',
+  conislocal bool DEFAULT true,
+  coninhcount int4 DEFAULT 0,
+  connoinherit bool DEFAULT true,
+  conkey int2[],
+  confkey int2[],
+  conbin text
+);
+
 CREATE TABLE pg_catalog.pg_am (oid oid, amname name, amhandler name, amtype "char");
+
 CREATE TABLE pg_catalog.pg_collation (
-    oid oid, collname name, collnamespace oid DEFAULT 11, collowner oid DEFAULT 10, collprovider "char" DEFAULT 'c',
-    collisdeterministic bool DEFAULT true, collencoding int4 DEFAULT '-1', collcollate text, collctype text,
-    colliculocale text, collversion text);
+  oid oid,
+  collname name,
+  collnamespace oid DEFAULT 11,
+  collowner oid DEFAULT 10,
+  collprovider "char" DEFAULT 'c',
+  collisdeterministic bool DEFAULT true,
+  collencoding int4 DEFAULT '-1',
+  collcollate text,
+  collctype text,
+  colliculocale text,
+  collversion text
+);
+
 CREATE TABLE pg_catalog.pg_database (
-    oid oid, datname name, datdba oid DEFAULT 10, encoding int4 DEFAULT 6, datlocprovider "char" DEFAULT 'c',
-    datistemplate bool DEFAULT false, datallowconn bool DEFAULT true, datconnlimit int4 DEFAULT '-1',
-    dattablespace oid DEFAULT 1663, datcollate text DEFAULT 'C', datctype text DEFAULT 'C.UTF-8', daticulocale text,
-    datacl text[]);
+  oid oid,
+  datname name,
+  datdba oid DEFAULT 10,
+  encoding int4 DEFAULT 6,
+  datlocprovider "char" DEFAULT 'c',
+  datistemplate bool DEFAULT false,
+  datallowconn bool DEFAULT true,
+  datconnlimit int4 DEFAULT '-1',
+  dattablespace oid DEFAULT 1663,
+  datcollate text DEFAULT 'C',
+  datctype text DEFAULT 'C.UTF-8',
+  daticulocale text,
+  datacl text[]
+);
+
 CREATE TABLE pg_catalog.pg_roles (
-    rolname name, rolsuper bool DEFAULT false, rolinherit bool DEFAULT true, rolcreaterole bool DEFAULT false,
-    rolcreatedb bool DEFAULT false, rolcanlogin bool DEFAULT true, rolreplication bool DEFAULT false,
-    rolconnlimit int4 DEFAULT '-1', rolpassword text DEFAULT '********', rolvaliduntil timestamptz,
-    rolbypassrls bool DEFAULT false, rolconfig text[], oid oid);
+  rolname name,
+  rolsuper bool DEFAULT false,
+  rolinherit bool DEFAULT true,
+  rolcreaterole bool DEFAULT false,
+  rolcreatedb bool DEFAULT false,
+  rolcanlogin bool DEFAULT true,
+  rolreplication bool DEFAULT false,
+  rolconnlimit int4 DEFAULT '-1',
+  rolpassword text DEFAULT '********',
+  rolvaliduntil timestamptz,
+  rolbypassrls bool DEFAULT false,
+  rolconfig text[],
+  oid oid
+);
+
 CREATE TABLE pg_catalog.pg_settings (
-    name text, setting text, unit text, category text, short_desc text, context text DEFAULT 'user',
-    vartype text DEFAULT 'string', source text DEFAULT 'session');
+  name text,
+  setting text,
+  unit text,
+  category text,
+  short_desc text,
+  context text DEFAULT 'user',
+  vartype text DEFAULT 'string',
+  source text DEFAULT 'session'
+);
+
 CREATE TABLE pg_catalog.pg_stat_activity (
-    datname name, pid int4, usename name, application_name text, client_addr text, backend_start timestamptz,
-    xact_start timestamptz, query_start timestamptz, wait_event_type text, wait_event text, state text, query text,
-    backend_type text DEFAULT 'client backend', lane text);
+  datname name,
+  pid int4,
+  usename name,
+  application_name text,
+  client_addr text,
+  backend_start timestamptz,
+  xact_start timestamptz,
+  query_start timestamptz,
+  wait_event_type text,
+  wait_event text,
+  state text,
+  query text,
+  backend_type text DEFAULT 'client backend',
+  lane text
+);
 
 CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
+
 CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
+
 CREATE TABLE pg_catalog.pg_depend (
-    classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype "char");
+  classid oid,
+  objid oid,
+  objsubid int4,
+  refclassid oid,
+  refobjid oid,
+  refobjsubid int4,
+  deptype "char"
+);
+
 CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int4, description text);
+
 CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description text);
+
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel name);
-CREATE TABLE pg_catalog.pg_extension (
-    oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text);
+
+CREATE TABLE pg_catalog.pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text);
+
 CREATE TABLE pg_catalog.pg_foreign_server (oid oid, srvname name, srvowner oid, srvfdw oid, srvoptions text[]);
+
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
+
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
+
 CREATE TABLE pg_catalog.pg_language (oid oid, lanname name);
+
 CREATE TABLE pg_catalog.pg_matviews (
-    schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool,
-    definition text);
+  schemaname name,
+  matviewname name,
+  matviewowner name,
+  tablespace name,
+  hasindexes bool,
+  ispopulated bool,
+  definition text
+);
+
 CREATE TABLE pg_catalog.pg_opclass (
-    oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool);
+  oid oid,
+  opcmethod oid,
+  opcname name,
+  opcnamespace oid,
+  opcowner oid,
+  opcfamily oid,
+  opcintype oid,
+  opcdefault bool
+);
+
 CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector);
+
 CREATE TABLE pg_catalog.pg_policy (
-    oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[], polqual text,
-    polwithcheck text);
+  oid oid,
+  polname name,
+  polrelid oid,
+  polcmd "char",
+  polpermissive bool,
+  polroles oid[],
+  polqual text,
+  polwithcheck text
+);
+
 CREATE TABLE pg_catalog.pg_proc (
-    oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind "char", proretset bool,
-    provolatile "char", pronargs int2, prorettype oid, proargtypes oidvector, proallargtypes oid[], proargmodes "char"[],
-    proargnames text[], prosrc text, proacl text[]);
+  oid oid,
+  proname name,
+  pronamespace oid,
+  proowner oid,
+  prolang oid,
+  prokind "char",
+  proretset bool,
+  provolatile "char",
+  pronargs int2,
+  prorettype oid,
+  proargtypes oidvector,
+  proallargtypes oid[],
+  proargmodes "char" [],
+  proargnames text[],
+  prosrc text,
+  proacl text[]
+);
+
 CREATE TABLE pg_catalog.pg_publication (
-    oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
-    pubtruncate bool, pubviaroot bool);
+  oid oid,
+  pubname name,
+  pubowner oid,
+  puballtables bool,
+  pubinsert bool,
+  pubupdate bool,
+  pubdelete bool,
+  pubtruncate bool,
+  pubviaroot bool
+);
+
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+
 CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
+
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid);
+
 CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char");
+
 CREATE TABLE pg_catalog.pg_sequence (
-    seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool);
+  seqrelid oid,
+  seqtypid oid,
+  seqstart int8,
+  seqincrement int8,
+  seqmax int8,
+  seqmin int8,
+  seqcache int8,
+  seqcycle bool
+);
+
 CREATE TABLE pg_catalog.pg_statistic_ext (
-    oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, stxkeys int2vector,
-    stxkind "char"[]);
+  oid oid,
+  stxrelid oid,
+  stxname name,
+  stxnamespace oid,
+  stxowner oid,
+  stxstattarget int4,
+  stxkeys int2vector,
+  stxkind "char" []
+);
+
 CREATE TABLE pg_catalog.pg_tablespace (oid oid, spcname name, spcowner oid, spcacl text[], spcoptions text[]);
+
 CREATE TABLE pg_catalog.pg_trigger (
-    oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgenabled "char", tgisinternal bool, tgconstraint oid);
+  oid oid,
+  tgrelid oid,
+  tgparentid oid,
+  tgname name,
+  tgfoid oid,
+  tgenabled "char",
+  tgisinternal bool,
+  tgconstraint oid
+);
 
 CREATE VIEW pg_catalog.pg_tables AS
-    SELECT n.nspname AS schemaname, c.relname AS tablename, 'tidewater'::name AS tableowner, NULL::name AS tablespace,
-        c.relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
-    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
+SELECT
+  n.nspname AS schemaname,
+  c.relname AS tablename,
+  'tidewater'::name AS tableowner,
+  NULL::name AS tablespace,
+  c.relhasindex AS hasindexes,
+  false AS hasrules,
+  false AS hastriggers,
+  false AS rowsecurity
+FROM
+  pg_catalog.pg_class c
+  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+WHERE
+  c.relkind = 'r';
+
 CREATE VIEW pg_catalog.pg_views AS
-    SELECT n.nspname AS schemaname, c.relname AS viewname, 'tidewater'::name AS viewowner, NULL::text AS definition
-    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'v';
+SELECT
+  n.nspname AS schemaname,
+  c.relname AS viewname,
+  'tidewater'::name AS viewowner,
+  NULL::text AS definition
+FROM
+  pg_catalog.pg_class c
+  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+WHERE
+  c.relkind = 'v';
+
 CREATE VIEW pg_catalog.pg_indexes AS
-    SELECT schema_name AS schemaname, table_name AS tablename, key_name AS indexname, NULL::name AS tablespace,
-        index_definition AS indexdef
-    FROM pg_catalog.tidewater_key_columns WHERE ordinal = 1;
+SELECT
+  schema_name AS schemaname,
+  table_name AS tablename,
+  key_name AS indexname,
+  NULL::name AS tablespace,
+  index_definition AS indexdef
+FROM
+  pg_catalog.tidewater_key_columns
+WHERE
+  ordinal = 1;
+
 -- As on a standby, nothing is counted.
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
-    SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, 0::int8 AS n_live_tup, 0::int8 AS n_dead_tup,
-        NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze
-    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
+SELECT
+  c.oid AS relid,
+  n.nspname AS schemaname,
+  c.relname,
+  0::int8 AS n_live_tup,
+  0::int8 AS n_dead_tup,
+  NULL::timestamptz AS last_analyze,
+  NULL::timestamptz AS last_autoanalyze
+FROM
+  pg_catalog.pg_class c
+  JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+WHERE
+  c.relkind = 'r';
+
 CREATE VIEW pg_catalog.pg_user AS
-    SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, false AS usesuper, false AS userepl,
-        false AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
-    FROM pg_catalog.pg_roles;
+SELECT
+  rolname AS usename,
+  oid AS usesysid,
+  false AS usecreatedb,
+  false AS usesuper,
+  false AS userepl,
+  false AS usebypassrls,
+  rolpassword AS passwd,
+  rolvaliduntil AS valuntil,
+  rolconfig AS useconfig
+FROM
+  pg_catalog.pg_roles;
 
 -- One row for each column of each primary key.
 CREATE TABLE pg_catalog.tidewater_key_columns (
-    schema_name name, table_name name, key_name name, index_oid oid, constraint_oid oid, ordinal int4, column_name name,
-    quoted_column text, constraint_definition text, index_definition text);
+  schema_name name,
+  table_name name,
+  key_name name,
+  index_oid oid,
+  constraint_oid oid,
+  ordinal int4,
+  column_name name,
+  quoted_column text,
+  constraint_definition text,
+  index_definition text
+);
 
-CREATE FUNCTION version() RETURNS text;
-CREATE FUNCTION current_database() RETURNS name;
-CREATE FUNCTION current_catalog() RETURNS name;
-CREATE FUNCTION current_schema() RETURNS name;
-CREATE FUNCTION current_schemas(bool) RETURNS name[];
-CREATE FUNCTION current_user() RETURNS name;
-CREATE FUNCTION current_role() RETURNS name;
-CREATE FUNCTION session_user() RETURNS name;
-CREATE FUNCTION user() RETURNS name;
-CREATE FUNCTION current_setting(text) RETURNS text;
-CREATE FUNCTION current_setting(text, bool) RETURNS text;
-CREATE FUNCTION set_config(text, text, bool) RETURNS text;
-CREATE FUNCTION pg_sleep(float8) RETURNS text;
-CREATE FUNCTION "#user_types"() RETURNS json;
-CREATE FUNCTION pg_backend_pid() RETURNS int4;
-CREATE FUNCTION pg_cancel_backend(int4) RETURNS bool;
-CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool;
+CREATE FUNCTION version() RETURNS text LANGUAGE internal;
+
+CREATE FUNCTION current_database() RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION "current_catalog" () RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION "current_schema" () RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION current_schemas(bool) RETURNS name[] LANGUAGE internal;
+
+CREATE FUNCTION "current_user" () RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION "current_role" () RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION "session_user" () RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION "user" () RETURNS name LANGUAGE internal;
+
+CREATE FUNCTION current_setting(text) RETURNS text LANGUAGE internal;
+
+CREATE FUNCTION current_setting(text, bool) RETURNS text LANGUAGE internal;
+
+CREATE FUNCTION set_config(text, text, bool) RETURNS text LANGUAGE internal;
+
+CREATE FUNCTION pg_sleep(float8) RETURNS text LANGUAGE internal;
+
+CREATE FUNCTION "#user_types" () RETURNS json LANGUAGE internal;
+
+CREATE FUNCTION pg_backend_pid() RETURNS int4 LANGUAGE internal;
+
+CREATE FUNCTION pg_cancel_backend(int4) RETURNS bool LANGUAGE internal;
+
+CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool LANGUAGE internal;
 
 -- A mirror takes no writes, like a standby.
 CREATE FUNCTION pg_is_in_recovery() RETURNS bool RETURN true;
-CREATE FUNCTION pg_encoding_to_char(int4) RETURNS name RETURN CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END;
+
+CREATE FUNCTION pg_encoding_to_char (int4) RETURNS name RETURN CASE
+  WHEN $1 = 6 THEN 'UTF8'
+  ELSE ''
+END;
+
 CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN 0;
+
 CREATE FUNCTION pg_is_other_temp_schema(oid) RETURNS bool RETURN $1 <> $1;
+
 CREATE FUNCTION pg_client_encoding() RETURNS name RETURN 'UTF8';
-CREATE FUNCTION pg_get_userbyid(oid) RETURNS name RETURN (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1);
-CREATE FUNCTION pg_table_is_visible(oid) RETURNS bool RETURN $1 IN (SELECT oid FROM pg_catalog.tidewater_visible);
+
+CREATE FUNCTION pg_get_userbyid(oid) RETURNS name RETURN (
+  SELECT
+    rolname
+  FROM
+    pg_catalog.pg_roles
+  WHERE
+    oid = $1
+);
+
+CREATE FUNCTION pg_table_is_visible(oid) RETURNS bool RETURN $1 IN (
+  SELECT
+    oid
+  FROM
+    pg_catalog.tidewater_visible
+);
+
 CREATE TABLE pg_catalog.tidewater_visible (oid oid);
+
 CREATE FUNCTION pg_type_is_visible(oid) RETURNS bool RETURN $1 IN (
-    SELECT t.oid FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace
-    WHERE n.nspname = ANY (current_schemas(true)));
+  SELECT
+    t.oid
+  FROM
+    pg_catalog.pg_type t
+    JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace
+  WHERE
+    n.nspname = ANY (current_schemas(true))
+);
+
 CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
+
 CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
-CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text
-    RETURN (SELECT max(constraint_definition) FROM pg_catalog.tidewater_key_columns WHERE constraint_oid = $1);
+
+CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text RETURN (
+  SELECT
+    max(constraint_definition)
+  FROM
+    pg_catalog.tidewater_key_columns
+  WHERE
+    constraint_oid = $1
+);
+
 CREATE FUNCTION pg_get_constraintdef(oid, bool) RETURNS text RETURN pg_get_constraintdef($1);
+
 CREATE FUNCTION pg_get_indexdef(oid) RETURNS text RETURN pg_get_indexdef($1, 0, false);
-CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURNS text
-    RETURN (SELECT max(CASE WHEN $2 = 0 THEN index_definition WHEN ordinal = $2 THEN quoted_column END)
-        FROM pg_catalog.tidewater_key_columns WHERE index_oid = $1);
+
+CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURNS text RETURN (
+  SELECT
+    max(
+      CASE
+        WHEN $2 = 0 THEN index_definition
+        WHEN ordinal = $2 THEN quoted_column
+      END
+    )
+  FROM
+    pg_catalog.tidewater_key_columns
+  WHERE
+    index_oid = $1
+);
+
 CREATE FUNCTION pg_get_expr(text, oid) RETURNS text RETURN $1;
+
 CREATE FUNCTION pg_get_expr(text, oid, bool) RETURNS text RETURN $1;
-CREATE FUNCTION pg_relation_is_publishable(oid) RETURNS bool RETURN false;
+
+CREATE FUNCTION pg_relation_is_publishable (oid) RETURNS bool RETURN false;
+
 CREATE TABLE pg_catalog.tidewater_sizes (oid oid, bytes int8);
-CREATE FUNCTION pg_table_size(regclass) RETURNS int8
-    RETURN (SELECT coalesce(max(bytes), 0) FROM pg_catalog.tidewater_sizes WHERE oid = $1::oid);
+
+CREATE FUNCTION pg_table_size(regclass) RETURNS int8 RETURN (
+  SELECT
+    coalesce(max(bytes), 0)
+  FROM
+    pg_catalog.tidewater_sizes
+  WHERE
+    oid = $1::oid
+);
+
 CREATE FUNCTION pg_relation_size(regclass) RETURNS int8 RETURN pg_table_size($1);
+
 CREATE FUNCTION pg_total_relation_size(regclass) RETURNS int8 RETURN pg_table_size($1);
-CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (SELECT coalesce(sum(bytes), 0) FROM pg_catalog.tidewater_sizes);
+
+CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (
+  SELECT
+    coalesce(sum(bytes), 0)
+  FROM
+    pg_catalog.tidewater_sizes
+);
+
 CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN 0;
 
 -- The catalog lists only what the user may read.
-CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool
-    RETURN upper($2) LIKE '%SELECT%' AND $1::oid IN (SELECT oid FROM pg_catalog.pg_class);
-CREATE FUNCTION has_table_privilege(text, regclass, text) RETURNS bool
-    RETURN "#own_user"($1) AND has_table_privilege($2, $3);
+CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN upper($2) LIKE '%SELECT%'
+AND $1::oid IN (
+  SELECT
+    oid
+  FROM
+    pg_catalog.pg_class
+);
+
+CREATE FUNCTION has_table_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_table_privilege($2, $3);
+
 CREATE FUNCTION has_any_column_privilege(regclass, text) RETURNS bool RETURN has_table_privilege($1, $2);
+
 CREATE FUNCTION has_any_column_privilege(text, regclass, text) RETURNS bool RETURN has_table_privilege($1, $2, $3);
+
 CREATE FUNCTION has_column_privilege(regclass, text, text) RETURNS bool RETURN has_table_privilege($1, $3);
-CREATE FUNCTION has_schema_privilege(text, text, text) RETURNS bool RETURN "#own_user"($1) AND has_schema_privilege($2, $3);
-CREATE FUNCTION "#own_user"(text) RETURNS bool RETURN CASE WHEN $1 = current_user THEN true
-    ELSE "#fail"('0A000', 'asking for the privileges of another user is not supported') = '' END;
+
+CREATE FUNCTION has_schema_privilege(text, text, text) RETURNS bool RETURN "#own_user" ($1)
+AND has_schema_privilege($2, $3);
+
+CREATE FUNCTION "#own_user" (text) RETURNS bool RETURN CASE
+  WHEN $1 = current_user THEN true
+  ELSE "#fail" ('0A000', 'asking for the privileges of another user is not supported') = ''
+END;
+
 CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2) = 'USAGE';
+
 CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2) = 'CONNECT';
 
 -- Comments, sequences, triggers and the like are not mirrored.
 CREATE FUNCTION obj_description(oid) RETURNS text RETURN NULL;
+
 CREATE FUNCTION obj_description(oid, name) RETURNS text RETURN NULL;
+
 CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
+
 CREATE FUNCTION col_description(oid, int4) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_serial_sequence(text, text) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_viewdef(oid) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_viewdef(oid, bool) RETURNS text RETURN NULL;
-CREATE FUNCTION pg_get_partkeydef(oid) RETURNS text RETURN NULL;
+
+CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_ruledef(oid, bool) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_triggerdef(oid, bool) RETURNS text RETURN NULL;
-CREATE FUNCTION pg_get_statisticsobjdef_columns(oid) RETURNS text RETURN NULL;
+
+CREATE FUNCTION pg_get_statisticsobjdef_columns (oid) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_function_result(oid) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_get_function_arguments(oid) RETURNS text RETURN NULL;
+
 CREATE FUNCTION pg_tablespace_location(oid) RETURNS text RETURN NULL;

@@ -1,15 +1,55 @@
-CREATE FUNCTION tidewater_position() RETURNS int8;
-CREATE FUNCTION tidewater_commit_time() RETURNS timestamptz;
+CREATE FUNCTION tidewater_position () RETURNS int8 LANGUAGE internal;
+
+CREATE FUNCTION tidewater_commit_time () RETURNS timestamptz LANGUAGE internal;
 
 CREATE TABLE tidewater.status (
-    healthy bool, problems text[], source_position int8, captured_position int8, live_position int8,
-    applied_position int8, lag_seconds float8, source_backlog_bytes int8, pending_rows int8, store_objects int8,
-    store_bytes int8, apply_paused bool);
+  healthy bool,
+  problems text[],
+  source_position int8,
+  captured_position int8,
+  live_position int8,
+  applied_position int8,
+  lag_seconds float8,
+  source_backlog_bytes int8,
+  pending_rows int8,
+  store_objects int8,
+  store_bytes int8,
+  apply_paused bool
+);
+
 CREATE TABLE tidewater.nodes (
-    name text, role text, up bool, serving bool, leader bool, host text, port int4, pid int8, problems text[]);
+  name text,
+  role text,
+  up bool,
+  serving bool,
+  leader bool,
+  host text,
+  port int4,
+  pid int8,
+  problems text[]
+);
+
 CREATE TABLE tidewater.tables (
-    schema text, name text, id int4, target_files int8, target_rows int8, target_bytes int8, pending_rows int8,
-    oldest_position int8);
+  schema text,
+  name text,
+  id int4,
+  target_files int8,
+  target_rows int8,
+  target_bytes int8,
+  pending_rows int8,
+  oldest_position int8
+);
+
 CREATE VIEW tidewater.queries AS
-    SELECT pid, usename AS user_name, datname AS database, application_name, query_start AS started, lane, query
-    FROM pg_catalog.pg_stat_activity WHERE state = 'active';
+SELECT
+  pid,
+  usename AS user_name,
+  datname AS database,
+  application_name,
+  query_start AS started,
+  lane,
+  query
+FROM
+  pg_catalog.pg_stat_activity
+WHERE
+  state = 'active';
