@@ -8,6 +8,9 @@
   </parent>
   <artifactId>tidewater-postgres</artifactId>
   <description>Reads a real PostgreSQL database for capture.</description>
+  <properties>
+    <test.clusters>1</test.clusters>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
@@ -35,4 +38,14 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${test.clusters}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
 /** What Tidewater does to the database, and the bound on the log that it holds there. */
@@ -138,11 +139,13 @@ class InstallationTest extends OnEachVersion {
         rig.start();
         List<TableSchema> tables = rig.settled().tables();
         rig.stopCapture();
-        try (Link link = Database.of(rig.config()).connect()) {
+        try (Link link = Database.of(rig.config()).connect();
+                var released = new GZIPInputStream(
+                        Resources.getResource("install-0.1.0.sql.gz").openStream())) {
             link.run(link.named("""
                     SET tidewater.preparing = on; COMMENT ON SCHEMA @mirror@ IS NULL; DROP TABLE @mirror@.history;
                     DROP FUNCTION @mirror@.current_position, @mirror@.owns, @mirror@.missing_grants, @mirror@.publishes_all, @mirror@.is_intact;
-                    """ + Resources.toString(Resources.getResource("install-0.1.0.sql"), UTF_8)));
+                    """ + new String(released.readAllBytes(), UTF_8)));
         }
         rig.sql("UPDATE t SET v = 'b'; CREATE TABLE later (id int); INSERT INTO later VALUES (1)");
         rig.startCapture();
