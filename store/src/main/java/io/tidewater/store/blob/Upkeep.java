@@ -8,6 +8,7 @@ import io.tidewater.store.namespace.Query;
 import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -91,7 +92,7 @@ public final class Upkeep {
             reconcile(namespace.inspect(suspects, null).live());
         }
         move();
-        sweep(nextShard);
+        sweep(disk.list(nextShard));
         nextShard = (nextShard + 1) % Disk.SHARDS;
         scrub();
     }
@@ -103,8 +104,14 @@ public final class Upkeep {
     private void audit() throws IOException {
         holdsAllListed = holdsAllListed || fetchMissing();
         while (holdsAllListed && shardsAudited < Disk.SHARDS) {
-            sweep(shardsAudited);
-            shardsAudited++;
+            // Small shards share a request, since the node does not serve until the last is answered.
+            List<BlobId> files = new ArrayList<>();
+            int listed = shardsAudited;
+            while (listed < Disk.SHARDS && files.size() < PAGE) {
+                files.addAll(disk.list(listed++));
+            }
+            sweep(files);
+            shardsAudited = listed;
         }
         audited = holdsAllListed;
     }
@@ -134,8 +141,8 @@ public final class Upkeep {
     }
 
     /** Only the namespace can say that a file is dead. Its age proves nothing. */
-    private void sweep(int shard) throws IOException {
-        for (List<BlobId> files : Lists.partition(disk.list(shard), PAGE)) {
+    private void sweep(List<BlobId> found) throws IOException {
+        for (List<BlobId> files : Lists.partition(found, PAGE)) {
             Query.Inspection inspection = namespace.inspect(files, self);
             for (BlobId dead : inspection.dead()) {
                 disk.delete(dead);
