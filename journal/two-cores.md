@@ -35,7 +35,12 @@ on two cores from 58% of its commits acknowledged to all of them.
 | Recovery from the first three faults | 36 s | 20 s |
 | Recovery from the next two | not yet after 50 s, when we stopped it | 36 s, and every check passed |
 
-We had guessed that repair needed pacing. Its threads took under 3% of a core, so it was left alone.
+The test allows 120 s for each. Once it also read through the Iceberg catalog, and its seed drew other leaders, they took 28 and 58 s.
+We had guessed that repair needed pacing, but it was the reverse: its threads took under 3% of a core in our samples, and a restarted
+store node sent 64 requests, one after another, before it served. With those shared, the two took 28 and 40 s.
+
+Our first pace, head checks every 200 ms on any crowded machine, was too slow for a lone client of four nodes: `DialectIT` took 246 s.
+That pace is now only for three nodes a core or more.
 
 ## Start-up: a class archive lost
 
