@@ -19,23 +19,7 @@ generations late is refused. The group remembers outcomes for that long, which a
 **A node changes only its own entry among the holders,** on condition of the object's revision. It lists a copy after syncing it, and deletes one after
 all three homes have just read theirs and its own unlisting has committed. So no two nodes can each rely on the other's copy.
 
-## Scaling
-
-On two-core virtual machines whose links carried about 100 MB/s; the conditions are in [the store's page](../docs/store.md).
-
-| nodes | 3 | 6 | 12 | 24 | 100 (one core) |
-|---|---|---|---|---|---|
-| puts, MB/s | 77 | 120 | 197 | 315 | 555 |
-| gets, MB/s | 426 | 390 | 681 | 1,204 | 1,624 |
-
-The bottlenecks, in the order met:
-
-1. Too few client machines: each could take only 100 MB/s.
-2. [Cancelled quorum rounds](quorum-reads.md), which made 24 nodes slower than 12.
-3. Relaying. From 6 nodes on, a read usually crosses two links, and gets grow by about 50 MB/s a node. Redirecting the client to a holder would
-   halve that traffic, but S3 clients do not all follow redirects. Not built.
-4. Puts grow less than linearly: 26 MB/s a node with 3 nodes and 13 with 24. Three copies cross the network in place of two, which explains 17. We
-   suspect that random placement leaves some links idle and others queued, and have not shown it.
+[Scaling the store](store-scaling.md) has the curves.
 
 ## Faults
 

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.base.UserError;
 import io.tidewater.bench.Cluster;
 import io.tidewater.chaos.fault.Network;
 import java.io.IOException;
@@ -98,8 +99,8 @@ public final class BenchedCluster implements Cluster {
     public List<String> verify() {
         try {
             return Verifier.verify(cluster.config()).differences();
-        } catch (SQLException e) {
-            return List.of("The source cannot be verified: " + e.getMessage());
+        } catch (SQLException | UserError e) {
+            return List.of("Verify did not finish: " + e.getMessage());
         }
     }
 

@@ -32,16 +32,20 @@ import java.util.UUID;
 public final class ExactReader {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int DELETES_SHARE_OF_MEMORY = 4;
+    private static final long BYTES_PER_READER = 32 << 20;
 
     private final Environment environment;
     private final Chain metalog;
     private final Storage storage;
     private final DeleteVectors vectors;
+    private final int readers;
     private History history;
 
     /** @param cacheBytes it uses a little over twice this much memory, and no disk */
     public ExactReader(Environment environment, ObjectStore store, UUID mirror, long cacheBytes) {
         this.environment = environment;
+        // They wait for the store far more than they compute.
+        readers = Math.max(Runtime.getRuntime().availableProcessors(), (int) (cacheBytes / BYTES_PER_READER));
         metalog = Metalog.chain(store, environment, mirror);
         storage = new Storage(store, environment, cacheBytes, cacheBytes, null);
         vectors = new DeleteVectors(environment, store, cacheBytes / DELETES_SHARE_OF_MEMORY);
@@ -91,7 +95,7 @@ public final class ExactReader {
         Scan.Pass pass = snapshot.scan(List.of(ScanRequest.of(table.id(), columns, Filter.TRUE)), Cancellation.NONE)
                 .getFirst()
                 .open();
-        int threads = Math.min(pass.parallelism(), Runtime.getRuntime().availableProcessors());
+        int threads = Math.min(pass.parallelism(), readers);
         return environment.inParallel(Collections.nCopies(threads, pass), ExactReader::digestShare).stream()
                 .reduce(RowDigest.EMPTY, RowDigest::plus);
     }
