@@ -35,6 +35,20 @@ Rows are passed on in the order of their `ctid`, so the cursor holds one place a
 in two ways: a transaction that was open at the first snapshot looks early, and a frozen row from before a wraparound looks late. The horizon is chosen so that only one of the two is possible, and then a count of the other
 rows proves the test right. Any doubt starts the table over. The price is one counting scan of the prefix, inside PostgreSQL.
 
+## The speed of a copy
+
+The 1.1M to 2.7M rows/s of 0.1.0 were largely the load of the machine: at a raised priority the same code copied a narrow table at 6.4M. Two real costs remained. The figures are millions of rows a second,
+two runs each, on a shared machine with a load of 34 to 58; [the manual](../docs/postgresql.md#copies) describes the tables.
+
+| tables | before | after | what was found |
+|---|---|---|---|
+| 200 of skewed sizes | 1.6, 1.7 | 3.0, 3.2 | A table under 8 MB got one worker, and each waited for two commits in turn. Ranges now follow the table's size, and the next tables take their snapshots early. |
+| Random UUID keys | 2.6, 2.8 | 2.9, 3.1 | Merging runs of two keys led the profile. Dealing keys into buckets first took sorting from 224 to 65 ns a key. |
+| Narrow | 6.4, 6.5 | 5.7, 6.7 | Passing rows on in order gave 5.4 while a worker could hold only 5 MB, about one range. It may now hold 12. |
+| 32 columns | 0.76, 0.77 | 0.72, 0.86 | Nothing stood out; that is about as many values a second as in the narrow table. Eight workers did no better than four. |
+
+Small tables cost about 15 ms each: 4,000 of one row took 59 s at a load of 116.
+
 ## Failovers, tried for real
 
 `HistoryTest` uses standbys, `pg_basebackup` and `max_slot_wal_keep_size`, on 15 and 18. The check of the last commit held: no case gave a wrong row or a lower position. What failed was around it.
