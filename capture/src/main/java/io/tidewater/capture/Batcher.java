@@ -1,6 +1,7 @@
 package io.tidewater.capture;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
@@ -30,6 +31,7 @@ final class Batcher implements ChangeSink {
     private long openWeight;
     private long latestId;
     private @Nullable OpenTransaction latest;
+    private @Nullable ByteOutput spare;
 
     private ChangeBuffer buffer = new ChangeBuffer();
     private final List<SchemaChange> schemaChanges = new ArrayList<>();
@@ -94,6 +96,7 @@ final class Batcher implements ChangeSink {
         }
         changes.copyTo(buffer, commit);
         schemaChanges.addAll(changes.schemaChanges(newPosition));
+        spare = changes.recycle();
         ending = new Ending(commit, cursor.get());
         if (buffer.weight() >= batchBytes) {
             cut();
@@ -164,10 +167,16 @@ final class Batcher implements ChangeSink {
 
     private OpenTransaction changesOf(long transaction) {
         if (latest == null || latestId != transaction) {
-            latest = open.computeIfAbsent(transaction, _ -> new OpenTransaction());
+            latest = open.computeIfAbsent(transaction, _ -> begin());
             latestId = transaction;
         }
         return latest;
+    }
+
+    private OpenTransaction begin() {
+        ByteOutput records = spare == null ? new ByteOutput() : spare;
+        spare = null;
+        return new OpenTransaction(records);
     }
 
     private OpenTransaction close(long transaction) {

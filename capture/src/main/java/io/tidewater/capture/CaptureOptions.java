@@ -15,7 +15,7 @@ import java.time.Duration;
 public record CaptureOptions(
         Duration interval, Duration heartbeatInterval, Duration serveDelay, long batchBytes, long inFlightBytes) {
     private static final long BATCH_BYTES = 48 << 20;
-    private static final long MAX_BATCHES_IN_FLIGHT = 8;
+    private static final long MAX_BATCHES_IN_FLIGHT = 12;
 
     /** The defaults, which leave most of the heap to the source that shares it. */
     public static CaptureOptions of(Duration interval, long heapBytes) {

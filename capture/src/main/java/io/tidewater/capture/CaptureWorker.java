@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class CaptureWorker implements Node {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final int MAX_ENCODERS = 8;
+    private static final int MAX_ENCODERS = 12;
     private static final Duration STEP_PATIENCE = Duration.ofMillis(100);
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 

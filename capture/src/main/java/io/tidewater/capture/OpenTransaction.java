@@ -25,6 +25,8 @@ final class OpenTransaction {
     /** What an event weighs apart from its rows, so that a flood of small ones is bounded too. */
     private static final int EVENT_WEIGHT = 64;
 
+    private static final int RECYCLED_BYTES = 32 << 10;
+
     /** A rollback can drop only whole chunks. So savepoints start chunks, but only so many in a row. */
     private static final int CUTS_AT_SAVEPOINTS = 4;
 
@@ -50,12 +52,24 @@ final class OpenTransaction {
     private final List<Event> events = new ArrayList<>();
     private final List<LongFunction<SchemaChange>> schemaChanges = new ArrayList<>();
     private final List<Chunk> chunks = new ArrayList<>();
-    private ByteOutput records = new ByteOutput(2048);
+    private ByteOutput records;
     private long nextSequence;
     private long firstInMemory;
     private long weight;
     private int cutsInARow;
     private boolean cutting;
+
+    /** Takes an empty buffer for its records. */
+    OpenTransaction(ByteOutput records) {
+        this.records = records;
+    }
+
+    /** Ends it, and gives its emptied buffer to a later transaction, unless that has grown large. */
+    @Nullable
+    ByteOutput recycle() {
+        records.resize(0);
+        return records.array().length <= RECYCLED_BYTES ? records : null;
+    }
 
     void row(TableSchema table, Operation operation, byte[] row, int offset, int length) {
         Rows rows;
@@ -89,7 +103,9 @@ final class OpenTransaction {
     }
 
     List<SchemaChange> schemaChanges(long position) {
-        return schemaChanges.stream().map(change -> change.apply(position)).toList();
+        return schemaChanges.isEmpty()
+                ? List.of()
+                : schemaChanges.stream().map(change -> change.apply(position)).toList();
     }
 
     /** Of the changes in memory. */

@@ -26,7 +26,7 @@ final class Uploader {
 
     private static final Duration PATIENCE_PER_MEGABYTE = Duration.ofMillis(30);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
-    private static final Duration LONGEST_PAUSE = Duration.ofMillis(800);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
     private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
     private static final int MOST_UPLOADS = 24;
 

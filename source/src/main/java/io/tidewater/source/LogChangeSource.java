@@ -35,6 +35,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's own log, as capture reads it. It follows the log with a {@link LogState} of its own. */
 final class LogChangeSource implements ChangeSource {
@@ -252,6 +253,8 @@ final class LogChangeSource implements ChangeSource {
         private final long transaction;
         private final Map<Integer, TableSchema> ownTables;
         private final ChangeSink sink;
+        private @Nullable TableSchema latest;
+        private int latestStorageId;
 
         Forwarder(long transaction, Map<Integer, TableSchema> ownTables, ChangeSink sink) {
             this.transaction = transaction;
@@ -261,11 +264,14 @@ final class LogChangeSource implements ChangeSource {
 
         @Override
         public void row(Operation operation, Span key, Span row, Span committed) {
-            Integer storageId = ByteBuffer.wrap(key.array()).getInt(key.offset());
-            TableSchema table = ownTables.getOrDefault(storageId, tablesByStorage.get(storageId));
+            int storageId = ByteBuffer.wrap(key.array()).getInt(key.offset());
+            if (latest == null || storageId != latestStorageId) {
+                latest = ownTables.getOrDefault(storageId, tablesByStorage.get(storageId));
+                latestStorageId = storageId;
+            }
             sink.row(
                     transaction,
-                    Objects.requireNonNull(table),
+                    Objects.requireNonNull(latest),
                     operation,
                     row.array(),
                     row.offset() + RowCodec.HEADER_BYTES,
@@ -276,6 +282,7 @@ final class LogChangeSource implements ChangeSource {
         public void ddl(Change.Ddl ddl) {
             TableSchema table = ddl.table().schema();
             ownTables.put(ddl.table().storageId(), table);
+            latest = null;
             switch (ddl.action()) {
                 case DEFINE -> sink.defineTable(transaction, table);
                 case TRUNCATE -> sink.truncate(transaction, table);

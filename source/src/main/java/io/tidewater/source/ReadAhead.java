@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadAhead {
     private static final int STRETCH_BYTES = 4 << 20;
-    private static final int STRETCHES_AHEAD = 6;
+    /** Enough to work on while Ratis loads a whole segment, where the heap allows. */
+    private static final int STRETCHES_AHEAD = Math.clamp(Runtime.getRuntime().maxMemory() / 48 / STRETCH_BYTES, 1, 24);
     /** So that a run of entries without changes is bounded too. */
     private static final int LEAST_ENTRY_BYTES = 1024;
 

@@ -33,6 +33,10 @@ public final class JavaOptions {
             "-Djdk.virtualThreadScheduler.parallelism="
                     + Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 12));
 
+    /** Files are megabytes too. A heap that shrinks after each marking cycle has to fault its pages in again. */
+    private static final List<String> APPLY_OPTIONS = List.of(
+            "-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m", "-XX:MaxHeapFreeRatio=90", "-XX:+UseTransparentHugePages");
+
     /** Nodes that share cores would spend minutes in the optimising compiler, and gain nothing from G1's threads. */
     private static final List<String> WHEN_CROWDED =
             List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:+UseTransparentHugePages");
@@ -66,7 +70,7 @@ public final class JavaOptions {
                 new Needs(Settings.STORE_HEAP, 1, 2048 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
             case SOURCE -> new Needs(Settings.SOURCE_HEAP, 3, 4096 * MB, SOURCE_OPTIONS);
             case CAPTURE -> new Needs(Settings.CAPTURE_HEAP, 3, 4096 * MB, List.of("-XX:+UseParallelGC"));
-            case APPLY -> new Needs(Settings.APPLY_HEAP, 3, 8192 * MB, List.of("-XX:+UseG1GC"));
+            case APPLY -> new Needs(Settings.APPLY_HEAP, 3, 8192 * MB, APPLY_OPTIONS);
             case QUERY ->
                 new Needs(Settings.QUERY_HEAP, 8, 30_720 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
         };
