@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -55,6 +56,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final Snapshots snapshots;
     private final MachineAdapter adapter;
     private final Admission admission;
+    private final CatchUp catchUp;
     private final AppendOrder order = new AppendOrder(() -> division().getRaftLog());
     private final RaftServer server;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -75,6 +77,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.group = RatisSettings.groupId(config.name());
         this.snapshots = new Snapshots(config, machine);
         this.adapter = new MachineAdapter(config, machine, snapshots, peers, this::fail);
+        this.catchUp = new CatchUp(config.group().electionTimeout());
         this.admission = new Admission(config, peers, this);
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
@@ -204,7 +207,11 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     private Standing standing() {
         return new Standing(
-                status(), machine.isWitness(), machine.hasRoom(), succession().isOrphaned());
+                status(),
+                machine.isWitness(),
+                hasCaughtUp(),
+                machine.hasRoom(),
+                succession().isOrphaned());
     }
 
     void seekSuccessor() {
@@ -285,7 +292,17 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                 : admission.floor();
         return floor != null
                 && adapter.applied().reaches(floor.log())
-                && adapter.applied().term() >= floor.term();
+                && adapter.applied().term() >= floor.term()
+                && catchUp.isClose(adapter.applied().index(), this::leadersCommitIndex);
+    }
+
+    private long leadersCommitIndex() {
+        RaftPeerId leader = division().getInfo().getLeaderId();
+        return division().getCommitInfos().stream()
+                .filter(member -> RaftPeerId.valueOf(member.getServer().getId()).equals(leader))
+                .mapToLong(CommitInfoProto::getCommitIndex)
+                .findAny()
+                .orElseGet(() -> division().getRaftLog().getLastCommittedIndex());
     }
 
     ReplicaStatus report() {

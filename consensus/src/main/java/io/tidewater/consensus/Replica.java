@@ -159,7 +159,7 @@ public final class Replica implements AutoCloseable {
         try {
             if (running != null) {
                 running.supervise();
-                if (acceptsLoss && running.hasCaughtUp()) {
+                if (running.hasCaughtUp()) {
                     acceptsLoss = false; // The operator allowed one loss, not all future ones.
                 }
             } else if (System.nanoTime() - stoppedAt > RESTART_PAUSE.toNanos()) {

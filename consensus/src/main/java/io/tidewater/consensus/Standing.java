@@ -7,4 +7,4 @@ package io.tidewater.consensus;
  * @param hasRoom see {@link StateMachine#hasRoom}
  * @param orphaned whether it follows a leader that has closed its port
  */
-record Standing(PeerStatus status, boolean witness, boolean hasRoom, boolean orphaned) {}
+record Standing(PeerStatus status, boolean witness, boolean caughtUp, boolean hasRoom, boolean orphaned) {}

@@ -45,6 +45,7 @@ final class Succession {
     private static final Comparator<Map.Entry<NodeSpec, Standing>> BY_LOG = Comparator.comparing(
                     (Map.Entry<NodeSpec, Standing> member) ->
                             member.getValue().status().log())
+            .thenComparing(member -> member.getValue().caughtUp())
             .thenComparing(member -> member.getKey().name());
 
     private final GroupConfig config;
@@ -170,7 +171,7 @@ final class Succession {
 
     /** Only to followers that can commit without this member. */
     private void handOver(String unfitness) throws IOException {
-        Map<NodeSpec, Standing> fit = ask(_ -> true, Standing::hasRoom);
+        Map<NodeSpec, Standing> fit = ask(_ -> true, peer -> peer.caughtUp() && peer.hasRoom());
         if (fit.size() < config.majority()) {
             return;
         }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,6 +271,32 @@ class RecoveryTest {
             until("the replay has begun", replaying::isDone);
             List<String> problems = group.replicas[0].status().problems();
             goOn.complete(null);
+
+            assertThat(problems).singleElement().asString().contains("catching up");
+            group.awaitAgreement();
+        }
+    }
+
+    /** If it were elected, it would have to apply all that first, and nobody would serve meanwhile. */
+    @Test
+    void aMemberHasNotCaughtUpWhileItIsFarBehindWhatCameAfterItsStart() throws Exception {
+        var permits = new Semaphore(0);
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            int slow = group.after(group.leader(), 1);
+            group.stop(slow);
+            group.write(1);
+            group.beforeApply = permits::acquireUninterruptibly;
+            group.start(slow);
+            until("it replays its log", permits::hasQueuedThreads);
+            group.write(100);
+
+            Thread.sleep(WATCH_MILLIS / 3);
+            permits.release(2);
+            until("it has reached its floor", () -> permits.availablePermits() == 0 && permits.hasQueuedThreads());
+            Thread.sleep(WATCH_MILLIS / 3);
+            List<String> problems = group.replicas[slow].status().problems();
+            permits.release(1000);
 
             assertThat(problems).singleElement().asString().contains("catching up");
             group.awaitAgreement();
