@@ -42,6 +42,9 @@ A free sum splits each value into limbs that DuckDB adds, so it needs constant m
 would be the cost. Changing to six bigint limbs, split once, gave the figures above. Reading a wide decimal from text is slow in DuckDB:
 casting the quotient to `numeric(30,2)` costs 2.8 µs a row more than to `numeric(12,2)`.
 
+Dividing by a constant whose reciprocal ends, such as 100, is a product with a rescaled result: PostgreSQL's scale for a quotient is a step
+function of the dividend, which a `CASE` can state. Over a million rows `sum(a * (1 - p / 1000))` went from 1.6 s to 0.16 s (second runs, shared machine).
+
 ## Pushdown is a reachability problem
 
 Rules for each pair of constructs (a filter through a left join inside a common table under `IN`) multiply, and each can be wrong. Instead
@@ -70,7 +73,7 @@ flatter its coverage.
 
 A second corpus was written to avoid that: 221 queries on another schema, in the forms of BI tools (from memory of what they generate, not
 captured) and of analysts, the latter aimed at rare features. At first 123 were the same, 84 refused, and 13 differed, 8 of those in a type's name.
-Now all 104 of the tools are the same, and 103 of the analysts', which were split into 119 and lost a few rare functions. The other 16 are refused.
+Now all 104 of the tools are the same. The analysts' were split, extended and relieved of a few rare functions; of 126, 110 are the same and 16 refused outside UTC.
 
 ## What the comparison found
 
@@ -88,7 +91,8 @@ Now all 104 of the tools are the same, and 103 of the analysts', which were spli
 | A correlated subquery saw `1 day` for `1 mon`, and `0` for `-0` in a record. | It runs once for each distinct outer value. | The value's text is passed in beside it. |
 | `ORDER BY f` printed `0` for `-0`. | DuckDB rebuilds a sorted column from its key. | The key is an expression of its own. |
 | Selecting a source's `oid` column was an internal error, and `tsvector \|\| 'a'` joined texts. | Ours: no test table had such types. | `DialectIT` mirrors a table of odd types. |
-| `'t'::regclass` failed when printed. | DuckDB computes a subexpression that occurs twice ahead of `COALESCE`, though not of `CASE`. | Errors of ours stand only under `CASE`. |
+| `'t'::regclass` failed when printed. | DuckDB computes a subexpression that occurs twice ahead of `COALESCE`, though not of `CASE`. | Later arguments stand under a `CASE`. |
+| `sum(a / b) FILTER (WHERE b > 0)` failed. | DuckDB computes arguments ahead of the filter. | The same. |
 | `~* 'i'` matched `ı`. | Java folds both sides twice; PostgreSQL adds each pattern letter's two cases. | The pattern is expanded likewise. |
 
 ## Aggregates of floats

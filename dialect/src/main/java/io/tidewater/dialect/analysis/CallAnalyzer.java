@@ -10,6 +10,7 @@ import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.Overload.Role;
 import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
@@ -23,7 +24,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Analyzes calls of functions, aggregates and window functions. */
 final class CallAnalyzer {
@@ -87,12 +90,22 @@ final class CallAnalyzer {
             }
         }
         if (clauses.distinct()
-                && !order.stream()
-                        .allMatch(key -> arguments.contains(key.value())
-                                || resolved.arguments().contains(key.value()))) {
+                && !Stream.concat(arguments.stream(), resolved.arguments().stream())
+                        .toList()
+                        .containsAll(order.stream().map(SortKey::value).toList())) {
             throw new PgException(
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        if (!filter.equals(Core.TRUE) && filter.isRepeatable()) {
+            // The engine computes arguments ahead of the filter, which is often there to keep them from failing.
+            UnaryOperator<Expr> guarded = value -> value instanceof Call && !value.isKnownEarly()
+                    ? Choices.when(functions, List.of(filter), List.of(value, Expr.nothing(value.type())))
+                    : value;
+            int direct = clauses.withinGroup() ? arguments.size() - order.size() : 0;
+            arguments.subList(direct, arguments.size()).replaceAll(guarded);
+            order = SortKey.map(order, guarded);
+            resolved = functions.resolve(name, arguments);
         }
         Aggregate.Window window =
                 clauses.over() == null ? null : new WindowAnalyzer(expressions).analyze(clauses.over());

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** CASE, COALESCE and NULLIF. */
 public final class Choices {
+    private static final int MAX_REPEATED_SIZE = 12;
+
     private Choices() {}
 
     /** CASE, with one more result than conditions. */
@@ -42,8 +44,23 @@ public final class Choices {
                 Coercion.common(functions, "COALESCE", values),
                 values,
                 values,
-                each -> Call.of(Core.COALESCE, each.getFirst().type(), each),
+                Choices::firstPresent,
                 each -> Core.ifPresent(Decimals.value(each), Decimals.scale(each)));
+    }
+
+    /** The engine computes a call that occurs twice ahead of COALESCE, where it could fail for nothing, but not ahead of CASE. */
+    private static Expr firstPresent(List<Expr> values) {
+        Expr first = values.getFirst();
+        boolean cheap = first.isRepeatable() && Call.size(first) <= MAX_REPEATED_SIZE;
+        Stream<Expr> rest = values.stream()
+                .skip(1)
+                .map(value -> cheap && value instanceof Call && !value.isKnownEarly()
+                        ? Core.when(Core.isNull(first), value, Expr.nothing(value.type()))
+                        : value);
+        return Call.of(
+                Core.COALESCE,
+                first.type(),
+                Stream.concat(Stream.of(first), rest).toList());
     }
 
     public static Expr nullIf(Functions functions, Expr value, Expr other) {

@@ -17,7 +17,7 @@ import java.util.Optional;
  *
  * <ul>
  *   <li><em>fixed</em>: a decimal, whose scale is the scale of every value;
- *   <li><em>rescaled</em>: a decimal, and an expression for the smaller scale that each value shows. {@code coalesce(
+ *   <li><em>rescaled</em>: a decimal, and an expression for the scale that each value shows. {@code coalesce(
  *       amount, 0)} is one, for PostgreSQL prints that zero without decimals;
  *   <li><em>free</em>: text, on which Java computes. A rescaled numeric turns into this wherever it is not taken apart.
  * </ul>

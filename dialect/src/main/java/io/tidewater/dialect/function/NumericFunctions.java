@@ -36,7 +36,9 @@ final class NumericFunctions {
         table.scalar("+(numeric, numeric)").by(site -> sum(site, ADD, "#add"));
         table.scalar("-(numeric, numeric)").by(site -> sum(site, SUBTRACT, "#subtract"));
         table.scalar("*(numeric, numeric)").by(NumericFunctions::product);
-        table.scalar("/(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divide(a, b));
+        table.scalar("/(numeric, numeric)")
+                .by(site -> ExactQuotients.of(site).orElseGet(() -> site.call("#divide", site.at(0), site.at(1))));
+        table.scalar("#divide(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divide(a, b));
         table.scalar("% mod(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.remainder(a, b));
         table.scalar("div(numeric, numeric) numeric").java((Number a, Number b) -> Numerics.divideWhole(a, b));
         table.scalar("-(numeric)").by(site -> signed(site, NEGATE, "#negate"));

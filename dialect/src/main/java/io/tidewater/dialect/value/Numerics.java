@@ -20,7 +20,7 @@ public final class Numerics {
     private static final int MAX_SCALE = 16_383;
 
     /** PostgreSQL stores four decimal digits in a group, and chooses scales by groups. */
-    static final int GROUP = 4;
+    public static final int GROUP = 4;
 
     private static final int KEY_EXPONENT_BIAS = 500_000;
 
@@ -181,12 +181,18 @@ public final class Numerics {
     }
 
     private static int quotientScale(BigDecimal dividend, BigDecimal divisor) {
-        int weight = weight(dividend) - weight(divisor) - (leadingGroup(dividend) <= leadingGroup(divisor) ? 1 : 0);
         return Math.min(
-                Math.max(MIN_DIGITS - weight * GROUP, Math.max(dividend.scale(), divisor.scale())), MAX_RESULT_SCALE);
+                Math.max(significantScale(dividend, divisor), Math.max(dividend.scale(), divisor.scale())),
+                MAX_RESULT_SCALE);
     }
 
-    private static int leadingGroup(BigDecimal value) {
+    /** The scale at which a quotient has enough significant digits. It may be negative. */
+    public static int significantScale(BigDecimal dividend, BigDecimal divisor) {
+        int weight = weight(dividend) - weight(divisor) - (leadingGroup(dividend) <= leadingGroup(divisor) ? 1 : 0);
+        return MIN_DIGITS - weight * GROUP;
+    }
+
+    public static int leadingGroup(BigDecimal value) {
         return Math.abs(value.scaleByPowerOfTen(-weight(value) * GROUP).intValue());
     }
 

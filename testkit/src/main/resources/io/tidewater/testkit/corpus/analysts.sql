@@ -124,3 +124,11 @@ SELECT array_replace(labels, 'bug', 'defect'), array_positions(labels, ''), arra
 SELECT array_agg(ARRAY[id, parent_id] ORDER BY id) FROM tickets
 SELECT (SELECT array_agg(DISTINCT l ORDER BY l) FROM unnest(labels) l WHERE l <> ''), (SELECT max(x) FROM (VALUES (opened_at), (closed_at)) v(x)) FROM tickets
 SELECT array_agg(name) OVER (PARTITION BY user_id ORDER BY at ROWS 2 PRECEDING), string_agg(name, '>') OVER (PARTITION BY user_id ORDER BY at) FROM events
+-- Conditions that keep an expression from failing
+SELECT sum(discount / seats) FILTER (WHERE seats > 0), avg(100 / seats) FILTER (WHERE seats <> 0), array_agg(DISTINCT 100 / seats ORDER BY 100 / seats) FILTER (WHERE seats > 0), percentile_disc(0.5) WITHIN GROUP (ORDER BY ln(seats)) FILTER (WHERE seats > 0), string_agg(DISTINCT (9 / seats)::varchar, ',' ORDER BY (9 / seats)::varchar) FILTER (WHERE seats > 0) FROM accounts
+SELECT "order", sum(100 / seats) FILTER (WHERE seats > 0) OVER (ORDER BY "order"), count(settings -> 'sso') FILTER (WHERE seats > 9) OVER () FROM accounts
+SELECT id FROM accounts WHERE seats = 0 OR 100 / seats > 9
+SELECT id FROM (SELECT id, props ->> 'price' AS t FROM events) e WHERE t ~ '^\d+$' AND t::int > 5
+SELECT * FROM (SELECT id, t::int v FROM (SELECT id, props ->> 'price' AS t FROM events) e WHERE t ~ '^\d+$') x WHERE v > 5
+SELECT coalesce(nullif(seats, 1), 100 / seats), coalesce(nullif(seats, 2), 100 / seats), coalesce(nullif(seats, 1), discount / seats), coalesce(nullif(seats, 2), discount / seats) FROM accounts
+SELECT CASE WHEN seats > 0 THEN discount / seats END, CASE WHEN seats > 1 THEN discount / seats ELSE 0 END FROM accounts

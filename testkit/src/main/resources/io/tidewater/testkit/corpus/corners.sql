@@ -261,3 +261,8 @@ SELECT flags || '1' FROM tickets
 SELECT ip::name, ok::name, ip::varchar, concat(ip), ip || '' FROM events
 SELECT to_char(12345.67::real, '99999.99')
 SELECT to_char(level, '990.99') FROM readings WHERE sensor = 'boiler'
+SELECT n / 100, n / 1000.0, n / -8, n / 0.5, n / 10000, n / 0.0001, n / 1, n / 2.5000, i2 / 100.0, i4 / 1000.0, i4 / 0.002, i8 / 10.0, wide / 10, n / 10 / 10, coalesce(n, 0) / 4 FROM edges
+SELECT v / 100, v / 5000, v / 0.02, v / 200000, v::numeric(9,0) / 16, (v / 1000000000)::numeric(8,8) / 2 FROM (SELECT (m * 10::numeric ^ e)::numeric(14,6) v FROM unnest(ARRAY[0, 1, 16, 17, 20, 21, 100, 100.9, 101, -200, 201, 5000, 5001, 9999]) m, generate_series(-6, 4) e) t
+SELECT b, sum(n / 100), avg(i2 / 10.0), max(n / 8), sum(n * (1 - i2 / 1000.0)), round(sum(n / 4), 2), count(DISTINCT n / 2), array_agg(n / 2 ORDER BY id), stddev(n / 5) FROM edges GROUP BY 1
+SELECT n / 100, count(*), (n / 100)::float8, (n / 100)::text, n / 100 > 0.01, scale(n / 100), -(n / 100), (n / 100)::int, n / 100 / 3 FROM edges GROUP BY 1 ORDER BY 1
+SELECT id FROM accounts WHERE seats + 0 <> 0 AND discount / seats > 2
