@@ -3,8 +3,8 @@ package io.tidewater.pgwire.server;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.session.SessionCommand;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement: the session's, a {@link SessionCommand}, or the empty one. */
@@ -25,10 +25,12 @@ sealed interface Prepared {
 
         OfSession(Statement statement, List<PgType> declaredTypes) {
             this.statement = statement;
-            parameterTypes = new ArrayList<>(statement.parameterTypes());
+            List<PgType> used = statement.parameterTypes();
             // A client may declare parameters that the statement does not use.
-            parameterTypes.addAll(
-                    declaredTypes.subList(Math.min(parameterTypes.size(), declaredTypes.size()), declaredTypes.size()));
+            parameterTypes = declaredTypes.size() <= used.size()
+                    ? used
+                    : Stream.concat(used.stream(), declaredTypes.stream().skip(used.size()))
+                            .toList();
         }
 
         static OfSession of(Session session, String sql, List<PgType> declaredTypes) {

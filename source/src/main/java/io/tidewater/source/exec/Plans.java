@@ -19,7 +19,7 @@ public final class Plans {
     private static final long MAX_SQL_CHARS = 2 << 20;
 
     /** A statement bound to one version of its table. */
-    record Bound(Command.OnRows command, Table table, List<PgType> parameterTypes, Plan plan) {
+    record Bound(String sql, Command.OnRows command, Table table, List<PgType> parameterTypes, Plan plan) {
         @SuppressWarnings("ReferenceEquality") // A table is replaced whenever it changes, and comparing one is slow.
         boolean isFor(Table current) {
             return table == current;
@@ -55,7 +55,7 @@ public final class Plans {
             throw new PgException(
                     SqlState.INDETERMINATE_DATATYPE, "could not determine data type of parameter $" + (untyped + 1));
         }
-        Bound bound = new Bound(command, table, List.copyOf(types), plan);
+        Bound bound = new Bound(sql, command, table, List.copyOf(types), plan);
         // One with its values written into it will hardly come again.
         if (!types.isEmpty()) {
             cache.put(key, bound);

@@ -16,13 +16,11 @@ import java.util.Optional;
 final class RowStatement implements Statement {
     private final SourceSession session;
     private final Plans plans;
-    private final String sql;
     private Plans.Bound bound;
 
     RowStatement(SourceSession session, Plans plans, String sql, Command.OnRows command, List<PgType> declaredTypes) {
         this.session = session;
         this.plans = plans;
-        this.sql = sql;
         String name = command.table().name();
         bound = plans.bind(sql, command, declaredTypes, session.findTable(name).orElseThrow(() -> noSuchTable(name)));
     }
@@ -49,8 +47,8 @@ final class RowStatement implements Statement {
         String name = command.table().name();
         Optional<Table> table = run.transaction.lockTable(name, false);
         if (table.isEmpty() || !bound.isFor(table.get())) {
-            bound = session.onCatalog(
-                    () -> plans.bind(sql, command, bound.parameterTypes(), table.orElseThrow(() -> noSuchTable(name))));
+            bound = session.onCatalog(() -> plans.bind(
+                    bound.sql(), command, bound.parameterTypes(), table.orElseThrow(() -> noSuchTable(name))));
         }
         return bound.plan().run(run);
     }

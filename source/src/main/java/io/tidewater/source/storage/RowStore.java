@@ -14,6 +14,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -75,11 +76,15 @@ public final class RowStore implements AutoCloseable {
         long heap = Runtime.getRuntime().maxMemory();
         long memtableBytes = Math.clamp(heap / 16, 32 * MIB, 256 * MIB);
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
-                .setBlockCache(owned(new LRUCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB), 4)))
+                .setBlockCache(owned(new LRUCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB), 4, false, 0.5)))
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(owned(new BloomFilter(10)))
                 // In the cache, so that native memory does not grow with the data.
                 .setCacheIndexAndFilterBlocks(true)
+                // Whole, a large file's filter can outgrow its part of the cache and be read again for each lookup.
+                .setPartitionFilters(true)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setMetadataBlockSize(16 << 10)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return owned(new Options())
                 .setCreateIfMissing(true)
