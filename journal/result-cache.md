@@ -21,9 +21,11 @@ The benchmark's own panels gain almost nothing: 6 hits in 1,107 queries at 50 an
 are drawn anew each time. The cache stays for dashboards that many people open, where it turns the cost for each viewer into a cost
 for each position.
 
+The key has since become each table's contents in place of the position: its last pending file, or else its set of target files. Beside PostgreSQL the position moves every second even when nothing is written,
+so no answer had lasted longer than that.
+
 ## Left out
 
 - Grants are checked before the cache is. Feeds, system tables and volatile functions are never cached.
-- Keying on each table's own last change, in place of the position, would let answers about quiet tables outlive a position.
 - Partial aggregates for each segment were not built. A profile puts the grouping that they would save at under 5% of a node's CPU. They would also save scanning, but only for a
   segment whose mask, filter and parameters all recur, and at the peak every batch changes the masks of recent segments.

@@ -105,7 +105,7 @@ public final class Settings {
     public static final Setting<Long> QUERY_RESULT_CACHE = add(
             "query.result_cache",
             "64MB",
-            "Heap for answers that are reused at the same position. `0` turns that off.",
+            "Heap for answers that are reused while their tables stay the same. `0` turns that off.",
             Units::bytes);
 
     // Encryption

@@ -90,14 +90,15 @@ public final class Storage {
     }
 
     /**
-     * Starts a load that nobody waits for yet, unless too many are running. Its failure is left for the reader that
+     * Starts a load that nobody waits for yet, and returns false if too many are running. Its failure is left for the reader that
      * needs the bytes to meet.
      */
-    public void readAhead(Runnable load) {
-        startIfFree(readAhead, load);
+    public boolean readAhead(Runnable load) { return startIfFree(readAhead, load);
     }
 
-    private boolean startIfFree(Semaphore places, Runnable task) {
+    public boolean canReadAhead() { return readAhead.availablePermits() > 0; }
+
+private boolean startIfFree(Semaphore places, Runnable task) {
         if (!places.tryAcquire()) {
             return false;
         }

@@ -94,7 +94,9 @@ final class Admission implements AutoCloseable {
         return () -> unsentBytes.addAndGet(-bytes);
     }
 
-    int running() {
+    boolean isHeavyLaneIdle() { return working.stream().noneMatch(query -> query.stage().isInHeavyLane()); }
+
+int running() {
         return working.size();
     }
 

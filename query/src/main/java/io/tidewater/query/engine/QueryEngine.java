@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine implements AutoCloseable {
     private static final long QUICK_INPUT_ROWS = 4_000_000;
 
+/** From this many rows on, the heavy lane's threads are worth having if they are free. */
+private static final long PARALLEL_INPUT_ROWS = 1_000_000;
+
     /** About what the rows of a large result take while they are being encoded for the client. */
     private static final long ENCODED_BYTES = 4 << 20;
 
@@ -112,11 +115,11 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     private @Nullable Outcome tryQuickly(Job job, List<ScanSource> sources, RunningQuery query) {
-        if (sources.stream().mapToLong(ScanSource::estimatedRows).sum() > QUICK_INPUT_ROWS) {
+        long rows = sources.stream().mapToLong(ScanSource::estimatedRows).sum(); if (rows > QUICK_INPUT_ROWS || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
             return null;
         }
         try (Outcome outcome = LaneRun.start(quick, job, sources, query)) {
-            return outcome instanceof HeldRows rows ? rows : null;
+            return outcome instanceof HeldRows held ? held : null;
         } catch (DuckException e) {
             if (e.isOutOfMemory()) {
                 return null;

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Small results by query and position. Reads that shared a head check start at the same instant, so a query also waits
+ * Small results by query and the contents of its tables. Reads that shared a head check start at the same instant, so a query also waits
  * for an equal one that is under way.
  */
 final class ResultCache {
@@ -41,7 +41,7 @@ final class ResultCache {
                 .executor(Runnable::run)
                 .maximumWeight(bytes)
                 .<Key, HeldRows>weigher((key, rows) -> key.bytes() + rows.bytes())
-                // Under traffic a position is soon over, and its answers will never be asked for again.
+                // A busy table soon changes, and then its answers will never be asked for again.
                 .expireAfterAccess(Duration.ofSeconds(15))
                 .build();
     }

@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupWalk {
     private static final int PARTS_AHEAD = 16;
-    private static final int GROUPS_AHEAD = 48;
+    
+/** About 64 blocks of a typical file, or as many groups as a small cache holds with room to spare. */
+private static final int MAX_GROUPS_AHEAD = 256;
+
+private static final int MIN_GROUPS_AHEAD = 16;
+private static final int CACHE_BYTES_PER_GROUP = 1 << 20;
+private static final int FEW_HITS = 4;
     private static final int GROUPS_AHEAD_IN_LATER_PARTS = 16;
 
     /** The part being handed out, by its index, and the groups of it that are left. */
@@ -38,6 +44,8 @@ final class GroupWalk {
     private final Storage storage;
     private final AtomicReference<Place> place = new AtomicReference<>(new Place(-1, List.of()));
     private final AtomicInteger partsFetched = new AtomicInteger();
+private final AtomicInteger handedOut = new AtomicInteger();
+private final AtomicInteger coldHits = new AtomicInteger();
 
     /**
      * @param filter may grow stricter during the walk
@@ -71,7 +79,7 @@ final class GroupWalk {
             int index = current.taken.getAndIncrement();
             if (index < current.groups.size()) {
                 Group group = current.groups.get(index);
-                if (!columns.isEmpty() && columns.stream().noneMatch(group::isDecoded)) {
+                if (handedOut.incrementAndGet() <= 2 * (coldHits.get() - FEW_HITS) || (!columns.isEmpty() && columns.stream().noneMatch(group::isDecoded))) {
                     fetchAhead(current, index);
                 }
                 return group;
@@ -84,7 +92,10 @@ final class GroupWalk {
         }
     }
 
-    private List<Group> open(int index) {
+    /** Where the filter's columns are cached and most groups then need others that are not, those are fetched ahead too. */
+void noteHit(Group group) { for (Column column : columns) { if (!group.isDecoded(column)) { coldHits.incrementAndGet(); return; } } }
+
+private List<Group> open(int index) {
         Part part = parts.get(index);
         if (filter.get().verdict(part) == Verdict.NONE) {
             return List.of();
@@ -111,10 +122,10 @@ final class GroupWalk {
     }
 
     private void fetchAhead(Place current, int index) {
-        int end = Math.min(current.groups.size(), index + GROUPS_AHEAD);
-        for (int i = Math.max(index + 1, current.fetched.getAndAccumulate(end, Math::max)); i < end; i++) {
-            columns.forEach(current.groups.get(i)::readAhead);
-        }
+        // The window grows as the walk goes on, so that one which soon ends has not fetched much.
+long window = Math.min(MIN_GROUPS_AHEAD + 4L * handedOut.get(), roomInGroups());
+int end = Math.min(current.groups.size(), index + Math.clamp(window, MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD));
+while (current.fetched.get() < end && storage.canReadAhead()) { int next = current.fetched.updateAndGet(last -> Math.max(last, index + 1) + 1) - 1; if (next < end) { columns.forEach(current.groups.get(next)::readAhead); } }
         if (end == current.groups.size()) {
             fetchPartsAfter(current.part);
         }
@@ -128,7 +139,7 @@ final class GroupWalk {
                     && !part.file().bytes().missingBlocks().isEmpty()) {
                 fetchDeletes(part);
                 storage.readAhead(() -> candidates(part).stream()
-                        .limit(GROUPS_AHEAD_IN_LATER_PARTS)
+                        .limit(Math.clamp(roomInGroups() / PARTS_AHEAD, 1, GROUPS_AHEAD_IN_LATER_PARTS))
                         .forEach(group -> columns.forEach(group::readAhead)));
             }
         }
@@ -139,4 +150,6 @@ final class GroupWalk {
             storage.readAhead(target::storedDeletes);
         }
     }
+
+private long roomInGroups() { return storage.disk().capacityBytes() / CACHE_BYTES_PER_GROUP; }
 }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** A plan with its parameters' values, at one position. */
 final class BoundQuery {
     /** With the SQL, all that a repeatable query's answer depends on. */
-    private record Inputs(String database, long position, List<ScanRequest> requests) implements Weighed {
+    private record Inputs(String database, List<Object> contents, List<ScanRequest> requests) implements Weighed {
         @Override
         public long retainedBytes() {
             return requests.stream()
@@ -93,7 +93,7 @@ final class BoundQuery {
         Inputs inputs = mayReuseAnswer && plan.isRepeatable()
                 ? new Inputs(
                         scope.database(),
-                        requests.isEmpty() ? 0 : scope.snapshot().position(),
+                        requests.stream().map(request -> scope.snapshot().contents(request.tableId())).toList(),
                         requests)
                 : null;
         return new Job(translation.sql(), binding.parameters(), translation.scans(), scans, inputs);

@@ -137,7 +137,9 @@ final class MirrorSnapshot implements Snapshot {
                 cancellation);
     }
 
-    TableView view(int tableId) {
+    @Override public Object contents(int tableId) { return schemas.copying().contains(tableId) ? position() : view(tableId).contents(); }
+
+TableView view(int tableId) {
         TableView view = views.get(tableId);
         return view != null ? view : remember(views, tableId, makeView(tableId));
     }

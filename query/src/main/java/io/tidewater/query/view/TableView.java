@@ -84,7 +84,10 @@ public final class TableView {
         return pending;
     }
 
-    public long fileCount() {
+    /** Equal only for views of the same rows: those whose last change is in one file, or that have the same target files alone. */
+public Object contents() { return List.of(schema, pending.isEmpty() ? settled : pending.getLast().file()); }
+
+public long fileCount() {
         return settled.fileCount() + pending.size();
     }
 
