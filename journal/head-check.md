@@ -53,3 +53,8 @@ That second node also had a change that fetches pending segments sooner after a 
 
 We expected a 404 to be the cheapest of requests. In the AWS SDK it built several exceptions and, on a new virtual thread each time, a new XML parser: about 300 µs of CPU against 150 µs once
 `AbsentKeys` kept it off the SDK's error path. A first measurement on one long-lived thread showed only 90 against 65 µs, because the SDK keeps its parser in a thread-local.
+
+## When the store's leader dies
+
+No read can be proven current while the store has no leader, so a query node cannot hide an election: it keeps asking, and the first answer serves all who wait. The 2 s that dashboards lost was the election's time-out. Since the
+store elects at once when its leader's port is closed, killing the leader gave a slowest dashboard of 810 ms, against 673 ms without a fault (one run on an overloaded machine).

@@ -22,6 +22,8 @@ Three nodes ran side by side in one cluster, with 100 analysts each, at 10,000 c
 | All but the last change | 1.24 |
 | All four | 1.12 |
 
+With random UUID keys, amendments over all history and 1,000 tables, 0.1.0 needed 2.21 cores and the new code 1.69. A tenth of that is masks, and another tenth the search for joined UUIDs.
+
 ## Scans, against DuckDB over Parquet
 
 Kestrel's 28M line items, warm, in CPU milliseconds. DuckDB read the same rows from files that it had written itself, with no masks.
@@ -44,6 +46,11 @@ every range was guessed to pass half the rows. Guesses now use each file's bound
 ## Cold scans and large results
 
 A cold three-table join took 2.2 s, nearly all of it in requests made one after another: for each file its index, its columns and its deletes, and one table after the next. All scans of a statement now fetch ahead together,
-deletes included, and a cached block is synced in the background. It takes 1.0 s.
+deletes included, and a cached block is synced in the background. It took 1.1 and 1.5 s, against 3.6 and 3.8 s for 0.1.0 run in turn with it.
 
-Two thirds of a `COPY` was turning values into text on the session's thread, so up to four runs of rows are now encoded on others.
+With caches of 100 MB in memory and 150 MB on disk under a table of 470 MB, few requests were ever under way: most of the places for reading ahead were held by tasks that waited for the same block. Without those, and with a window that grows,
+a full scan fell from 7.6 to 3.0 s and a selective join from 12.8 to 7.5 s. That join still fetches about twice the table's bytes. Any scan that misses the cache fetches every column, since a row group is smaller than a block.
+
+Two thirds of a `COPY` was turning values into text on the session's thread, so up to four runs of rows are now encoded on others. 1.2M shipments took 0.35 s in place of 0.91 s.
+
+A query of 1M to 4M rows used one thread however idle the node was. It now takes the heavy lane while that is empty: TPC-H's query 13 fell from 316 to 72 ms, for half as much CPU again.

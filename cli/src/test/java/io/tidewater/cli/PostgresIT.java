@@ -46,6 +46,7 @@ class PostgresIT {
                 } while (!traffic.isDone());
                 traffic.join();
                 TestCluster.update(source, "DELETE FROM pgbench_history WHERE aid > 100");
+                TestCluster.update(live, "SET tidewater.max_staleness = '30s'");
                 TestCluster.update(
                         live,
                         "SET tidewater.min_position = "

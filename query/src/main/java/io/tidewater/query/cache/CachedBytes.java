@@ -1,8 +1,8 @@
 package io.tidewater.query.cache;
 
-import java.util.BitSet;
 import io.tidewater.query.cache.BoundedCache.Slot;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -21,8 +21,8 @@ public final class CachedBytes implements FileBytes {
     private final int size;
     private final List<Slot<Block>> blocks;
 
-/** The blocks whose reading ahead has been started, since a slot learns of that only once its thread runs. */
-private final BitSet askedFor = new BitSet(0);
+    /** The blocks whose reading ahead has been started, since a slot learns of that only once its thread runs. */
+    private final BitSet askedFor = new BitSet(0);
 
     public CachedBytes(Storage storage, String key, long offset, int size) {
         this.storage = storage;
@@ -71,12 +71,31 @@ private final BitSet askedFor = new BitSet(0);
     @Override
     public void readAhead(int from, int length) {
         for (int index = from / BLOCK_BYTES; index * (long) BLOCK_BYTES < from + length; index++) {
-            if (!blocks.get(index).isClaimed() && mark(index, true)) { readAhead(index); } } }
+            if (!blocks.get(index).isClaimed() && mark(index, true)) {
+                readAhead(index);
+            }
+        }
+    }
 
-private void readAhead(int index) { boolean started = storage.readAhead(() -> { try { load(index); } finally { mark(index, false); } }); if (!started) { mark(index, false); } }
+    private void readAhead(int index) {
+        boolean started = storage.readAhead(() -> {
+            try {
+                load(index);
+            } finally {
+                mark(index, false);
+            }
+        });
+        if (!started) {
+            mark(index, false);
+        }
+    }
 
-/** Returns whether that changed anything. */
-private synchronized boolean mark(int index, boolean asked) { boolean before = askedFor.get(index); askedFor.set(index, asked); return before != asked; }
+    /** Returns whether that changed anything. */
+    private synchronized boolean mark(int index, boolean asked) {
+        boolean before = askedFor.get(index);
+        askedFor.set(index, asked);
+        return before != asked;
+    }
 
     @Override
     public List<Runnable> missingBlocks() {

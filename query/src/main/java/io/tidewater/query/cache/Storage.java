@@ -93,12 +93,15 @@ public final class Storage {
      * Starts a load that nobody waits for yet, and returns false if too many are running. Its failure is left for the reader that
      * needs the bytes to meet.
      */
-    public boolean readAhead(Runnable load) { return startIfFree(readAhead, load);
+    public boolean readAhead(Runnable load) {
+        return startIfFree(readAhead, load);
     }
 
-    public boolean canReadAhead() { return readAhead.availablePermits() > 0; }
+    public boolean canReadAhead() {
+        return readAhead.availablePermits() > 0;
+    }
 
-private boolean startIfFree(Semaphore places, Runnable task) {
+    private boolean startIfFree(Semaphore places, Runnable task) {
         if (!places.tryAcquire()) {
             return false;
         }

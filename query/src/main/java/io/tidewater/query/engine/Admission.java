@@ -94,9 +94,11 @@ final class Admission implements AutoCloseable {
         return () -> unsentBytes.addAndGet(-bytes);
     }
 
-    boolean isHeavyLaneIdle() { return working.stream().noneMatch(query -> query.stage().isInHeavyLane()); }
+    boolean isHeavyLaneIdle() {
+        return working.stream().noneMatch(query -> query.stage().isInHeavyLane());
+    }
 
-int running() {
+    int running() {
         return working.size();
     }
 

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine implements AutoCloseable {
     private static final long QUICK_INPUT_ROWS = 4_000_000;
 
-/** From this many rows on, the heavy lane's threads are worth having if they are free. */
-private static final long PARALLEL_INPUT_ROWS = 1_000_000;
+    /** From this many rows on, the heavy lane's threads are worth having if they are free. */
+    private static final long PARALLEL_INPUT_ROWS = 1_000_000;
 
     /** About what the rows of a large result take while they are being encoded for the client. */
     private static final long ENCODED_BYTES = 4 << 20;
@@ -115,7 +115,8 @@ private static final long PARALLEL_INPUT_ROWS = 1_000_000;
     }
 
     private @Nullable Outcome tryQuickly(Job job, List<ScanSource> sources, RunningQuery query) {
-        long rows = sources.stream().mapToLong(ScanSource::estimatedRows).sum(); if (rows > QUICK_INPUT_ROWS || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
+        long rows = sources.stream().mapToLong(ScanSource::estimatedRows).sum();
+        if (rows > QUICK_INPUT_ROWS || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
             return null;
         }
         try (Outcome outcome = LaneRun.start(quick, job, sources, query)) {

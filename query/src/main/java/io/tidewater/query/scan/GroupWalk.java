@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupWalk {
     private static final int PARTS_AHEAD = 16;
-    
-/** About 64 blocks of a typical file, or as many groups as a small cache holds with room to spare. */
-private static final int MAX_GROUPS_AHEAD = 256;
 
-private static final int MIN_GROUPS_AHEAD = 16;
-private static final int CACHE_BYTES_PER_GROUP = 1 << 20;
-private static final int FEW_HITS = 4;
+    /** About 64 blocks of a typical file, or as many groups as a small cache holds with room to spare. */
+    private static final int MAX_GROUPS_AHEAD = 256;
+
+    private static final int MIN_GROUPS_AHEAD = 16;
+    private static final int CACHE_BYTES_PER_GROUP = 1 << 20;
+    private static final int FEW_HITS = 4;
     private static final int GROUPS_AHEAD_IN_LATER_PARTS = 16;
 
     /** The part being handed out, by its index, and the groups of it that are left. */
@@ -44,8 +44,8 @@ private static final int FEW_HITS = 4;
     private final Storage storage;
     private final AtomicReference<Place> place = new AtomicReference<>(new Place(-1, List.of()));
     private final AtomicInteger partsFetched = new AtomicInteger();
-private final AtomicInteger handedOut = new AtomicInteger();
-private final AtomicInteger coldHits = new AtomicInteger();
+    private final AtomicInteger handedOut = new AtomicInteger();
+    private final AtomicInteger coldHits = new AtomicInteger();
 
     /**
      * @param filter may grow stricter during the walk
@@ -79,7 +79,8 @@ private final AtomicInteger coldHits = new AtomicInteger();
             int index = current.taken.getAndIncrement();
             if (index < current.groups.size()) {
                 Group group = current.groups.get(index);
-                if (handedOut.incrementAndGet() <= 2 * (coldHits.get() - FEW_HITS) || (!columns.isEmpty() && columns.stream().noneMatch(group::isDecoded))) {
+                if (handedOut.incrementAndGet() <= 2 * (coldHits.get() - FEW_HITS)
+                        || (!columns.isEmpty() && columns.stream().noneMatch(group::isDecoded))) {
                     fetchAhead(current, index);
                 }
                 return group;
@@ -93,9 +94,16 @@ private final AtomicInteger coldHits = new AtomicInteger();
     }
 
     /** Where the filter's columns are cached and most groups then need others that are not, those are fetched ahead too. */
-void noteHit(Group group) { for (Column column : columns) { if (!group.isDecoded(column)) { coldHits.incrementAndGet(); return; } } }
+    void noteHit(Group group) {
+        for (Column column : columns) {
+            if (!group.isDecoded(column)) {
+                coldHits.incrementAndGet();
+                return;
+            }
+        }
+    }
 
-private List<Group> open(int index) {
+    private List<Group> open(int index) {
         Part part = parts.get(index);
         if (filter.get().verdict(part) == Verdict.NONE) {
             return List.of();
@@ -123,9 +131,14 @@ private List<Group> open(int index) {
 
     private void fetchAhead(Place current, int index) {
         // The window grows as the walk goes on, so that one which soon ends has not fetched much.
-long window = Math.min(MIN_GROUPS_AHEAD + 4L * handedOut.get(), roomInGroups());
-int end = Math.min(current.groups.size(), index + Math.clamp(window, MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD));
-while (current.fetched.get() < end && storage.canReadAhead()) { int next = current.fetched.updateAndGet(last -> Math.max(last, index + 1) + 1) - 1; if (next < end) { columns.forEach(current.groups.get(next)::readAhead); } }
+        long window = Math.min(MIN_GROUPS_AHEAD + 4L * handedOut.get(), roomInGroups());
+        int end = Math.min(current.groups.size(), index + Math.clamp(window, MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD));
+        while (current.fetched.get() < end && storage.canReadAhead()) {
+            int next = current.fetched.updateAndGet(last -> Math.max(last, index + 1) + 1) - 1;
+            if (next < end) {
+                columns.forEach(current.groups.get(next)::readAhead);
+            }
+        }
         if (end == current.groups.size()) {
             fetchPartsAfter(current.part);
         }
@@ -151,5 +164,7 @@ while (current.fetched.get() < end && storage.canReadAhead()) { int next = curre
         }
     }
 
-private long roomInGroups() { return storage.disk().capacityBytes() / CACHE_BYTES_PER_GROUP; }
+    private long roomInGroups() {
+        return storage.disk().capacityBytes() / CACHE_BYTES_PER_GROUP;
+    }
 }

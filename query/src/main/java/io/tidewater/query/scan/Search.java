@@ -71,7 +71,8 @@ final class Search {
             int[] rows = selection.rows();
             count(group, passed, rows.length);
             if (rows.length > 0) {
-                walk.noteHit(group); return new Hit(group, rows);
+                walk.noteHit(group);
+                return new Hit(group, rows);
             }
         }
         return null;

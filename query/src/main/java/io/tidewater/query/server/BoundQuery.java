@@ -93,7 +93,9 @@ final class BoundQuery {
         Inputs inputs = mayReuseAnswer && plan.isRepeatable()
                 ? new Inputs(
                         scope.database(),
-                        requests.stream().map(request -> scope.snapshot().contents(request.tableId())).toList(),
+                        requests.stream()
+                                .map(request -> scope.snapshot().contents(request.tableId()))
+                                .toList(),
                         requests)
                 : null;
         return new Job(translation.sql(), binding.parameters(), translation.scans(), scans, inputs);

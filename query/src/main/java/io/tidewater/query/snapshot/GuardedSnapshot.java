@@ -30,7 +30,10 @@ record GuardedSnapshot(Snapshot snapshot, Cancellation guard) implements Snapsho
         return snapshot.summary(tableId);
     }
 
-@Override public Object contents(int tableId) { return snapshot.contents(tableId); }
+    @Override
+    public Object contents(int tableId) {
+        return snapshot.contents(tableId);
+    }
 
     @Override
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {

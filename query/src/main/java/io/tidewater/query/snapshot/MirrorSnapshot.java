@@ -137,9 +137,12 @@ final class MirrorSnapshot implements Snapshot {
                 cancellation);
     }
 
-    @Override public Object contents(int tableId) { return schemas.copying().contains(tableId) ? position() : view(tableId).contents(); }
+    @Override
+    public Object contents(int tableId) {
+        return schemas.copying().contains(tableId) ? position() : view(tableId).contents();
+    }
 
-TableView view(int tableId) {
+    TableView view(int tableId) {
         TableView view = views.get(tableId);
         return view != null ? view : remember(views, tableId, makeView(tableId));
     }

@@ -21,8 +21,10 @@ public interface Snapshot {
 
     TableSummary summary(int tableId);
 
-/** Equal for two snapshots of one database only if the table has the same columns and rows in both. */
-default Object contents(int tableId) { return position(); }
+    /** Equal for two snapshots of one database only if the table has the same columns and rows in both. */
+    default Object contents(int tableId) {
+        return position();
+    }
 
     /**
      * Plans the scans of one statement, in the order of the requests. It reads the small sides of joins and finds the

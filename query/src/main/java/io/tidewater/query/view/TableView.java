@@ -85,9 +85,11 @@ public final class TableView {
     }
 
     /** Equal only for views of the same rows: those whose last change is in one file, or that have the same target files alone. */
-public Object contents() { return List.of(schema, pending.isEmpty() ? settled : pending.getLast().file()); }
+    public Object contents() {
+        return List.of(schema, pending.isEmpty() ? settled : pending.getLast().file());
+    }
 
-public long fileCount() {
+    public long fileCount() {
         return settled.fileCount() + pending.size();
     }
 

@@ -136,8 +136,8 @@ final class ScriptedMirror implements Mirror {
     }
 
     private record WholeTable(Contents table, ScanRequest request) implements Scan {
-        /** Not a divisor of DuckDB's chunk, so that batches are both joined and split. */
-        private static final int BATCH = 700;
+        /** Of these, some batches are joined into a chunk of DuckDB's, some are split, and some are a chunk alone. */
+        private static final int[] BATCHES = {700, 2048, 700, 1500};
 
         @Override
         public Pass open() {
@@ -150,13 +150,17 @@ final class ScriptedMirror implements Mirror {
 
                 @Override
                 public Cursor cursor() {
-                    return () -> batch(next.getAndAdd(BATCH));
+                    return () -> batch(next.getAndIncrement());
                 }
             };
         }
 
-        private Batch batch(int from) {
-            int to = Math.min(from + BATCH, table.rows().size());
+        private Batch batch(int index) {
+            int from = IntStream.range(0, index)
+                    .map(i -> BATCHES[i % BATCHES.length])
+                    .sum();
+            int to = Math.min(
+                    from + BATCHES[index % BATCHES.length], table.rows().size());
             if (from >= to) {
                 return null;
             }

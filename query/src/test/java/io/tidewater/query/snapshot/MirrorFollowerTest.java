@@ -88,22 +88,26 @@ class MirrorFollowerTest {
     }
 
     @Test
-void aTablesContentsOutliveAPositionButNoChange() {
-Object before = Scans.read(node, Database.LIVE).contents(TABLE);
-written.begin(); written.publish(0);
-assertThat(Scans.read(node, Database.LIVE).contents(TABLE)).isEqualTo(before);
+    void aTablesContentsOutliveAPositionButNoChange() {
+        Object before = Scans.read(node, Database.LIVE).contents(TABLE);
+        written.begin();
+        written.publish(0);
+        assertThat(Scans.read(node, Database.LIVE).contents(TABLE)).isEqualTo(before);
 
-List<Object> seen = new ArrayList<>(List.of(before));
-for (String operation : List.of("update", "delete", "insert")) {
-publish(operation, 0, 1, 20);
-Object pending = Scans.read(node, Database.LIVE).contents(TABLE);
-written.compact(); written.apply(); node.step();
-Object applied = Scans.read(node, Database.LIVE).contents(TABLE);
-assertThat(seen).doesNotContain(pending, applied);
-seen.addAll(List.of(pending, applied)); }
-}
+        List<Object> seen = new ArrayList<>(List.of(before));
+        for (String operation : List.of("update", "delete", "insert")) {
+            publish(operation, 0, 1, 20);
+            Object pending = Scans.read(node, Database.LIVE).contents(TABLE);
+            written.compact();
+            written.apply();
+            node.step();
+            Object applied = Scans.read(node, Database.LIVE).contents(TABLE);
+            assertThat(seen).doesNotContain(pending, applied);
+            seen.addAll(List.of(pending, applied));
+        }
+    }
 
-@Test
+    @Test
     void aFilterDoesNotReviveAReplacedRow() {
         written.compact();
         written.apply();
