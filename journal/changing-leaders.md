@@ -40,6 +40,8 @@ Each has a test that failed before its fix.
 | A member kept entries that had never committed, and as a leader would have sent them to a laggard. | Reading. | Ratis keeps a log that reaches past a snapshot that it is sent, without comparing terms. It takes a deposed leader with a long uncommitted tail. | Such a log is dropped. |
 | A source node that stayed up took writes on an old history check. | Reading; [the test](../source/src/test/java/io/tidewater/source/RecoveryTest.java) wipes both others. | The check belonged to the process. But the others may have committed more without it, and then lost their disks. | A new leader trusts the check only if a majority has held it since it last started. Otherwise it asks the metalog. A leader among a majority that has restarted loses its term. |
 | A node whose disk had filled never came back. | `chaos --isolate --seed 21`, at its first fault. | Closing Ratis waits for committed entries to be applied. If one then fails, the applying thread spins for ever. | `RatisShutdown` stops that thread, by reflection. |
+| **Refilling a wiped node killed the leader, and then its successor.** | `bench failure` at the peak, with 3 GB of rows. Earlier runs had too few. | Ratis keeps each chunk of a snapshot for its time-out of 24 s, answered or not. At the disk's speed that is more than a 4 GB heap. | The chunks take turns in ten buffers. Pacing them to fit the heap would have allowed about 40 MB/s, little more than the rows grow by. |
+| At the peak, writes stopped for 4.4 s when the leader was paused. | The same run. | The node that had been killed before counted as healthy once it had applied the log as of its start. It was elected, and we infer that it first had seconds of later log to apply: that run's logs were lost. | A member has caught up only once it is within an election time-out of its leader, and only such a member is handed the lead. The gap was then 2.3 s. |
 | A deposed leader answered "duplicate key" and "no such table" from its outdated rows. | Reading. | Only rows and empty updates had a quorum check. | These errors have one too. |
 | A lone member did not start after damage in old log. | The last review. | The log was cut at the damage, below its snapshot. | Damage that the snapshot covers drops the log before it, and loses nothing. |
 

@@ -71,6 +71,7 @@ final class RatisSettings {
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxRecordBytes(config)));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
+        GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, ChunkBuffers.MAX_UNANSWERED);
         Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         // By default the leader leaves a failing follower alone for seconds, so that it times out when it is back.
         Log.Appender.setRetryPolicy(properties, "1ms,5, 100ms," + (Integer.MAX_VALUE - 5));

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import com.google.common.collect.Iterables;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -7,6 +8,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -14,6 +16,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
 
 /** Ratis's gRPC transport, with a leader that copes with followers that lost log. Ratis creates it by name. */
 public final class Transport implements RpcType {
@@ -59,6 +62,11 @@ public final class Transport implements RpcType {
                 Thread.startVirtualThread(() -> getLeaderState().restart(this));
             }
             return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+        }
+
+        @Override
+        public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(String id, SnapshotInfo snapshot) {
+            return Iterables.transform(super.newInstallSnapshotRequests(id, snapshot), new ChunkBuffers()::adopt);
         }
 
         @Override

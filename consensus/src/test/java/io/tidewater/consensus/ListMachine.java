@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Json;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ final class ListMachine implements StateMachine {
     private long index;
     volatile long hold = Long.MAX_VALUE;
     volatile boolean restoredSnapshot;
+    volatile long ballastBytes;
     volatile boolean failNextApply;
     volatile boolean hasRoom = true;
     volatile boolean survivesLossOfLog = true;
@@ -75,6 +77,12 @@ final class ListMachine implements StateMachine {
     public synchronized void writeSnapshot(Path directory) throws IOException {
         Files.createDirectories(directory.resolve("nested"));
         Files.createFile(directory.resolve("empty"));
+        try (var ballast = new RandomAccessFile(directory.resolve("ballast").toFile(), "rw")) {
+            for (long at = 0; at < ballastBytes; at += 1 << 20) {
+                ballast.seek(at);
+                ballast.writeLong(at);
+            }
+        }
         Files.write(directory.resolve("nested/words"), Json.bytes(new Saved(index, words)));
     }
 
