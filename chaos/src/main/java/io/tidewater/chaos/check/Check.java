@@ -31,6 +31,7 @@ public enum Check {
     PROGRESS(
             "Once faults are healed, the cluster is healthy and new commits reach the mirror.",
             LivenessChecks::progress),
+    SERVING("With at most one node of each role out, commits and live reads go on.", LivenessChecks::serving),
     EXPLAINED("Whenever writes, reads or apply stall, status names a problem.", LivenessChecks::explained),
     BOUNDED("Once its backlog has reached source.max_backlog, the source admits no write.", BoundCheck::violations),
     LINEARIZABLE("The store's create, get, list and delete are linearizable.", StoreCheck::violations);

@@ -7,6 +7,7 @@ import io.tidewater.chaos.history.Event.Read;
 import io.tidewater.chaos.history.Event.Recovery;
 import io.tidewater.chaos.history.Event.Session;
 import io.tidewater.chaos.history.Event.Status;
+import io.tidewater.chaos.history.Event.Tolerated;
 import io.tidewater.chaos.history.Event.Transaction;
 import io.tidewater.chaos.history.History;
 import io.tidewater.chaos.history.Times;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Checks that the mirror keeps moving, and says why when it does not. */
 final class LivenessChecks {
@@ -66,6 +68,34 @@ final class LivenessChecks {
                 .toList();
     }
 
+    static List<String> serving(Evidence evidence) {
+        History history = evidence.history();
+        long[] commits =
+                history.acknowledged().stream().mapToLong(Transaction::end).toArray();
+        LongStream.Builder advances = LongStream.builder();
+        long furthest = -1;
+        for (Read read : history.reads(Session.LIVE)) {
+            if (read.position() > furthest) {
+                furthest = read.position();
+                advances.add(read.end());
+            }
+        }
+        long[] moves = advances.build().toArray();
+        return history.all(Tolerated.class).stream()
+                .flatMap(time -> Stream.concat(
+                        stalls(time, "No commit was acknowledged", commits), stalls(time, "Live did not move", moves)))
+                .map(stall -> stall + ", though every role had nodes enough.")
+                .toList();
+    }
+
+    private static Stream<String> stalls(Tolerated time, String what, long[] successes) {
+        return gaps(
+                what,
+                LongStream.concat(
+                        LongStream.of(time.start(), time.end()),
+                        LongStream.of(successes).filter(success -> success > time.start() && success < time.end())));
+    }
+
     static List<String> explained(Evidence evidence) {
         History history = evidence.history();
         List<Status> statuses = history.all(Status.class);
@@ -91,17 +121,21 @@ final class LivenessChecks {
 
     /** The stretches of {@link #STALL} in which nothing succeeded and status named no problem. */
     private static List<String> silentGaps(List<Status> statuses, String what, long[] successes) {
-        long[] signs = LongStream.concat(
+        LongStream signs = LongStream.concat(
                         LongStream.of(successes),
                         statuses.stream().filter(status -> !status.healthy()).mapToLong(Status::end))
-                .filter(time -> successes.length > 0 && time >= successes[0] && time <= successes[successes.length - 1])
-                .sorted()
-                .toArray();
+                .filter(time ->
+                        successes.length > 0 && time >= successes[0] && time <= successes[successes.length - 1]);
+        return gaps(what, signs)
+                .map(gap -> gap + ", and status named no problem.")
+                .toList();
+    }
+
+    private static Stream<String> gaps(String what, LongStream times) {
+        long[] signs = times.sorted().toArray();
         return IntStream.range(1, signs.length)
                 .filter(i -> signs[i] - signs[i - 1] > STALL)
-                .mapToObj(i -> "%s from %s to %s, and status named no problem."
-                        .formatted(what, Times.text(signs[i - 1]), Times.text(signs[i])))
-                .toList();
+                .mapToObj(i -> "%s from %s to %s".formatted(what, Times.text(signs[i - 1]), Times.text(signs[i])));
     }
 
     private static boolean namesProblem(List<Status> statuses, long from, long to) {

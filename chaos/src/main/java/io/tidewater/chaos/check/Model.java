@@ -6,13 +6,17 @@ import io.tidewater.chaos.history.Digest.Operation;
 import io.tidewater.chaos.history.Event.Transaction;
 import io.tidewater.chaos.history.Noise;
 import io.tidewater.chaos.history.Probe;
+import io.tidewater.chaos.history.Probe.Kind;
+import io.tidewater.chaos.history.Selection;
 import io.tidewater.chaos.history.Table;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +42,8 @@ final class Model {
         Rows rows = rows(probe.table());
         State state = rows.at(position);
         return switch (probe.kind()) {
-            case ROWS -> state.rows;
-            case OVERDRAWN -> state.overdrawn;
+            case ROWS, JOINED -> state.rows;
+            case OVERDRAWN, KEYS, MIXED, FIRST -> state.selected.getOrDefault(probe.kind(), Digest.EMPTY);
             case COLUMNS -> new Digest(state.rows.rows(), state.rows.hash() + state.otherColumnsHash);
             case FEED -> state.feed.minus(rows.at(Math.min(position, probe.after())).feed);
             case ORDERED_FEED -> state.orderedFeed;
@@ -50,8 +54,9 @@ final class Model {
         return Objects.requireNonNull(tables.get(table));
     }
 
-    private record State(Digest rows, Digest overdrawn, long otherColumnsHash, Digest feed, Digest orderedFeed) {
-        static final State EMPTY = new State(Digest.EMPTY, Digest.EMPTY, 0, Digest.EMPTY, Digest.EMPTY);
+    private record State(
+            Digest rows, Map<Kind, Digest> selected, long otherColumnsHash, Digest feed, Digest orderedFeed) {
+        static final State EMPTY = new State(Digest.EMPTY, Map.of(), 0, Digest.EMPTY, Digest.EMPTY);
     }
 
     private record Row(long amount, long hash, Supplier<byte @Nullable []> note) {}
@@ -60,9 +65,9 @@ final class Model {
         private final NavigableMap<Long, Row> byId = new TreeMap<>();
         private final Map<String, Integer> addedColumns = new HashMap<>();
         private final NavigableMap<Long, State> states = new TreeMap<>();
+        private final Map<Kind, Digest> selected = new EnumMap<>(Kind.class);
         private Digest all = Digest.EMPTY;
         private long notesHash;
-        private Digest overdrawn = Digest.EMPTY;
         private Digest feed = Digest.EMPTY;
         private Digest orderedFeed = Digest.EMPTY;
 
@@ -92,7 +97,7 @@ final class Model {
                     byId.clear();
                     notesHash = 0;
                     all = Digest.EMPTY;
-                    overdrawn = Digest.EMPTY;
+                    selected.clear();
                     log(Digest.changeHash(position, Operation.TRUNCATE, 0, 0));
                 }
                 case Change.AddColumn add -> addedColumns.put(add.name(), add.value());
@@ -103,7 +108,27 @@ final class Model {
             long columnsHash = addedColumns.entrySet().stream()
                     .mapToLong(column -> Digest.columnHash(column.getKey(), column.getValue()))
                     .sum();
-            states.put(position, new State(all, overdrawn, notesHash + all.rows() * columnsHash, feed, orderedFeed));
+            selected.put(Kind.FIRST, firstRows());
+            states.put(
+                    position,
+                    new State(all, Map.copyOf(selected), notesHash + all.rows() * columnsHash, feed, orderedFeed));
+        }
+
+        private Digest firstRows() {
+            LongSummaryStatistics hashes = byId.values().stream()
+                    .limit(Selection.FIRST_ROWS)
+                    .mapToLong(Row::hash)
+                    .summaryStatistics();
+            return new Digest(hashes.getCount(), hashes.getSum());
+        }
+
+        private void select(long id, Row row, BiFunction<Digest, Long, Digest> change) {
+            var tested = new Selection.Row(id, row.amount, row.note.get() != null);
+            Selection.OF_KIND.forEach((kind, selection) -> {
+                if (selection.test().test(tested)) {
+                    selected.put(kind, change.apply(selected.getOrDefault(kind, Digest.EMPTY), row.hash));
+                }
+            });
         }
 
         private Map<Long, Row> range(long first, long last) {
@@ -116,7 +141,7 @@ final class Model {
             byId.put(id, row);
             all = all.with(row.hash);
             notesHash += Digest.noteHash(id, note.get());
-            overdrawn = amount < 0 ? overdrawn.with(row.hash) : overdrawn;
+            select(id, row, Digest::with);
             log(Digest.changeHash(position, existed ? Operation.UPDATE : Operation.INSERT, id, row.hash));
         }
 
@@ -130,7 +155,7 @@ final class Model {
             if (row != null) {
                 all = all.without(row.hash);
                 notesHash -= Digest.noteHash(id, row.note.get());
-                overdrawn = row.amount < 0 ? overdrawn.without(row.hash) : overdrawn;
+                select(id, row, Digest::without);
             }
             return row != null;
         }

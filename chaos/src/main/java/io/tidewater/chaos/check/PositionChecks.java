@@ -2,6 +2,7 @@ package io.tidewater.chaos.check;
 
 import io.tidewater.chaos.history.Event.Read;
 import io.tidewater.chaos.history.Event.Session;
+import io.tidewater.chaos.history.History;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,6 +42,18 @@ final class PositionChecks {
                 }
             }
         }
+        violations.addAll(icebergBehindApplied(evidence.history()));
         return violations;
+    }
+
+    /** The catalog gives a client the position that was applied when it connected. */
+    private static List<String> icebergBehindApplied(History history) {
+        List<Read> applied = history.reads(Session.APPLIED);
+        return history.reads(Session.ICEBERG).stream()
+                .flatMap(read -> applied.stream()
+                        .filter(earlier -> earlier.end() < read.start() && earlier.position() > read.position())
+                        .limit(1)
+                        .map(earlier -> "After %s, came %s.".formatted(earlier.describe(), read.describe())))
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.chaos.check;
 
 import io.tidewater.base.Json;
+import io.tidewater.chaos.history.Event;
 import io.tidewater.chaos.history.Event.FailedRead;
 import io.tidewater.chaos.history.Event.Injected;
 import io.tidewater.chaos.history.Event.Read;
@@ -53,6 +54,9 @@ public final class Report {
             summary.put("faults", faults.size());
             summary.put("faults_by_kind", tally(faults, Injected::fault));
             summary.put("faults_in_giant_transaction", struckDuring(faults, transactions, Table.BULK));
+            summary.put(
+                    "rounds_to_serve_through",
+                    history.all(Event.Tolerated.class).size());
             summary.put("faults_in_ddl", struckDuring(faults, transactions, Table.SHIFTING));
         }
         summary.put("transactions", tally(transactions, Transaction::outcome));

@@ -25,6 +25,7 @@ import org.postgresql.PGConnection;
 final class Analyst implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final long MAX_STALENESS = 4 * Times.SECOND;
+    private static final List<Kind> SELECTIVE = List.of(Kind.KEYS, Kind.MIXED, Kind.JOINED, Kind.FIRST);
     private static final AtomicLong SESSIONS = new AtomicLong();
 
     private final Recorder recorder;
@@ -49,6 +50,7 @@ final class Analyst implements AutoCloseable {
                         case 1 ->
                             new Probe(
                                     table, Kind.FEED, random.nextInt(10) == 0 ? 0 : lastPosition - random.nextInt(500));
+                        case 2 -> Probe.of(table, SELECTIVE.get(random.nextInt(SELECTIVE.size())));
                         default -> Probe.of(table, Kind.ROWS);
                     });
         }
@@ -71,7 +73,7 @@ final class Analyst implements AutoCloseable {
     Optional<Read> readEverything() {
         List<Probe> probes = new ArrayList<>();
         for (Table table : Table.values()) {
-            Stream.of(Kind.ROWS, Kind.OVERDRAWN, Kind.FEED, Kind.COLUMNS)
+            Stream.concat(Stream.of(Kind.ROWS, Kind.OVERDRAWN, Kind.FEED, Kind.COLUMNS), SELECTIVE.stream())
                     .forEach(kind -> probes.add(Probe.of(table, kind)));
         }
         probes.add(Probe.of(Table.ITEMS, Kind.ORDERED_FEED));
@@ -120,7 +122,8 @@ final class Analyst implements AutoCloseable {
                     switch (probe.kind()) {
                         case COLUMNS -> answers.add(Probes.columns(link, probe));
                         case ORDERED_FEED -> answers.add(Probes.orderedFeed(link, probe));
-                        case ROWS, OVERDRAWN, FEED -> answers.addAll(Probes.sums(link, List.of(probe), positions));
+                        case ROWS, OVERDRAWN, KEYS, MIXED, JOINED, FIRST, FEED ->
+                            answers.addAll(Probes.sums(link, List.of(probe), positions));
                     }
                     positions.add(reportedPosition());
                     betweenStatements.run();

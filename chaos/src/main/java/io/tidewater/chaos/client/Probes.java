@@ -3,6 +3,8 @@ package io.tidewater.chaos.client;
 import io.tidewater.chaos.history.Digest;
 import io.tidewater.chaos.history.Event.Answer;
 import io.tidewater.chaos.history.Probe;
+import io.tidewater.chaos.history.Selection;
+import io.tidewater.chaos.history.Table;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -19,7 +21,7 @@ final class Probes {
 
     private Probes() {}
 
-    /** Asks the mirror in one statement, which also tells its position. The probes must be sums: rows, overdrawn or feed. */
+    /** Asks the mirror in one statement, which also tells its position. The probes must be sums. */
     static List<Answer> sums(Link link, List<Probe> probes, List<Long> positions) throws SQLException {
         String sql = IntStream.range(0, probes.size())
                 .mapToObj(
@@ -37,7 +39,14 @@ final class Probes {
         String rows = "sum(%s) FROM %s".formatted(Digest.ROW_SQL, probe.table().sqlName());
         return switch (probe.kind()) {
             case ROWS -> rows;
-            case OVERDRAWN -> rows + " WHERE amount < 0";
+            case OVERDRAWN, KEYS, MIXED ->
+                rows + " WHERE "
+                        + Objects.requireNonNull(Selection.OF_KIND.get(probe.kind()))
+                                .sql();
+            case JOINED -> rows + " WHERE txn IN (SELECT id FROM %s)".formatted(Table.LEDGER.sqlName());
+            case FIRST ->
+                "sum(%s) FROM (SELECT * FROM %s ORDER BY id LIMIT %d) first_rows"
+                        .formatted(Digest.ROW_SQL, probe.table().sqlName(), Selection.FIRST_ROWS);
             case FEED ->
                 "sum(%s) FROM %s WHERE _position > %d"
                         .formatted(Digest.CHANGE_SQL, probe.table().feedName(), probe.after());

@@ -60,7 +60,11 @@ public final class Nemesis {
             played += round.strikes().size();
             backUpFor(round, seeds.nextBoolean());
             exercise.traffic().await(round.moment());
+            long start = recorder.now();
             Environment.SYSTEM.inParallel(round.strikes(), strike -> strike(strike, round));
+            if (round.isTolerated(testbed.config())) {
+                recorder.add(new Event.Tolerated(start, recorder.now()));
+            }
             if (!recover(played)) {
                 return;
             }

@@ -21,6 +21,8 @@ import java.util.random.RandomGenerator;
 record Round(Moment moment, List<Strike> strikes) {
     private static final int MAX_STRIKES = 3;
     private static final int REPLICAS = 3;
+    private static final Set<Fault> TAKE_ONE_NODE_OUT =
+            Set.of(Fault.KILL, Fault.PAUSE, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.OLD_DISK);
 
     /** @param delay from the round's beginning */
     record Strike(Fault fault, List<NodeSpec> nodes, Duration delay, Duration length, long seed) {}
@@ -46,6 +48,22 @@ record Round(Moment moment, List<Strike> strikes) {
             }
         }
         return new Round(moment, strikes);
+    }
+
+    /** Whether it takes at most one node of each role right out, and each role can spare it. */
+    boolean isTolerated(ClusterConfig config) {
+        if (!strikes.stream().allMatch(strike -> TAKE_ONE_NODE_OUT.contains(strike.fault))) {
+            return false;
+        }
+        List<Role> roles =
+                strikes.stream().map(strike -> strike.nodes.getFirst().role()).toList();
+        return Set.copyOf(roles).size() == roles.size()
+                && roles.stream().allMatch(role -> switch (role) {
+                    case STORE, SOURCE -> config.nodes(role).size() >= REPLICAS;
+                    case QUERY -> config.nodes(role).size() > 1;
+                    case APPLY -> true;
+                    case CAPTURE -> false;
+                });
     }
 
     private static List<NodeSpec> victims(

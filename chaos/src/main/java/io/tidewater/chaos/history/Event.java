@@ -97,6 +97,9 @@ public sealed interface Event {
     /** The fault was in force for all of the time from start to end. */
     record Injected(long start, long end, Fault fault, List<String> nodes, String detail) implements Event {}
 
+    /** A time in which the only faults were ones that the cluster promises to keep working through. */
+    record Tolerated(long start, long end) implements Event {}
+
     /**
      * The wait for health and progress after all faults were healed.
      *

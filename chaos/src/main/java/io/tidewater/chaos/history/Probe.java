@@ -10,6 +10,14 @@ public record Probe(Table table, Kind kind, long after) {
         ROWS,
         /** The rows with a negative amount. A filter must not revive a replaced row. */
         OVERDRAWN,
+        /** A list of keys, most of them hot. */
+        KEYS,
+        /** A range, a negation and a null test together, which a scan may apply in the engine's place. */
+        MIXED,
+        /** The rows whose transaction is in the ledger, which is all of them unless the two tables are at odds. */
+        JOINED,
+        /** The rows with the lowest keys. A replaced row must not use up the limit. */
+        FIRST,
         /** All rows, with their notes, and the names and values of added columns. */
         COLUMNS,
         FEED,

@@ -32,8 +32,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,29 @@ class CheckTest {
         assertThat(failed()).isEmpty();
         read(4, 12, overdrawn);
         assertThat(failed()).containsExactly(Check.PREFIX);
+    }
+
+    @Test
+    void aSelectionShowsItsRowsAndNoOthers() {
+        committed(3, 13, 3, new Change.Load(Table.BULK, 1, 20, 400), new Change.Delete(Table.BULK, 7, 7));
+        committed(4, 14, 4, new Change.Put(Table.BULK, 20, 400, 1));
+        Map<Probe.Kind, LongPredicate> selected = Map.of(
+                Probe.Kind.KEYS, id -> id == 1,
+                Probe.Kind.MIXED, id -> id >= 5 && id < 20,
+                Probe.Kind.JOINED, _ -> true,
+                Probe.Kind.FIRST, id -> id <= 13);
+        selected.forEach((kind, wanted) -> {
+            long[] hashes = LongStream.rangeClosed(1, 20)
+                    .filter(id -> id != 7 && wanted.test(id))
+                    .map(id -> Digest.rowHash(id, id == 20 ? 4 : 3, 400))
+                    .toArray();
+            var right = new Digest(hashes.length, LongStream.of(hashes).sum());
+            read(5, 14, new Answer(Probe.of(Table.BULK, kind), right));
+            assertThat(failed()).as(kind.name()).isEmpty();
+            read(5, 14, new Answer(Probe.of(Table.BULK, kind), right.with(Digest.rowHash(7, 3, 400))));
+            assertThat(failed()).as(kind.name()).containsExactly(Check.PREFIX);
+            events.removeLast();
+        });
     }
 
     @Test
@@ -236,6 +262,15 @@ class CheckTest {
     }
 
     @Test
+    void anIcebergReadMayNotBeBehindApplied() {
+        read(3, session(Session.APPLIED, false), 12);
+        read(3, session(Session.ICEBERG, false), 11);
+        assertThat(failed()).isEmpty();
+        read(4, session(Session.ICEBERG, false), 11);
+        assertThat(failed()).containsExactly(Check.MONOTONIC);
+    }
+
+    @Test
     void aCutOffSessionMayBeBehindOthersButNotItself() {
         Session cutOff = session(Session.LIVE, true);
         read(3, 12);
@@ -261,6 +296,25 @@ class CheckTest {
     void aWedgeIsNoProgress() {
         events.add(new Recovery(0, 1, List.of("No commit was acknowledged.")));
         assertThat(failed()).containsExactly(Check.PROGRESS);
+    }
+
+    @Test
+    void oneNodeOutMayStopNeitherCommitsNorLive() {
+        events.add(new Event.Tolerated(3 * SECOND, 28 * SECOND));
+        read(3, 12);
+        read(16, 12);
+        committed(3, 13, 15);
+        assertThat(Check.violations(history()).get(Check.SERVING))
+                .singleElement()
+                .asString()
+                .startsWith("Live did not");
+        read(17, 13);
+        assertThat(failed()).isEmpty();
+        events.add(new Event.Tolerated(16 * SECOND, 37 * SECOND));
+        assertThat(Check.violations(history()).get(Check.SERVING))
+                .singleElement()
+                .asString()
+                .startsWith("No commit");
     }
 
     @Test
