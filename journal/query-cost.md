@@ -22,6 +22,7 @@ Three nodes ran side by side in one cluster, with 100 analysts each, at 10,000 c
 | All but the last change | 1.24 |
 | All four | 1.12 |
 
+At 20,000 commits/s with apply paused and 28M to 39M rows pending, 0.1.0 needed 2.24 cores and 5.6 GB, and the new code 1.62 and 4.6 GB.
 With random UUID keys, amendments over all history and 1,000 tables, 0.1.0 needed 2.21 cores and the new code 1.69. A tenth of that is masks, and another tenth the search for joined UUIDs.
 
 ## Scans, against DuckDB over Parquet

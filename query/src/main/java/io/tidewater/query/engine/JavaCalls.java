@@ -19,8 +19,9 @@ final class JavaCalls {
 
     private static final int WORTHWHILE = 16;
     private static final int LARGE_BYTES = 1 << 20;
+    private static final int LARGE_RESULT_BYTES = 8 << 20;
 
-    /** A call holds several copies of its arguments on the heap, so few with large ones run at once. */
+    /** A call holds several copies of its arguments and result on the heap, so few with large ones run at once. */
     private static final Semaphore LARGE_CALLS =
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 16));
 
@@ -97,13 +98,18 @@ final class JavaCalls {
 
     private void callWithRoom(int row) {
         long bytes = 0;
+        // Functions such as repeat, lpad and replace can yield the product of their arguments' sizes.
+        double product = 1;
         for (int i = 0; i < values.length; i++) {
-            bytes += arguments.column(i).type().isString() ? arguments.column(i).length(row) : 0;
+            DuckVector column = arguments.column(i);
+            long size = column.type().isString() ? column.length(row) : column.getLong(row);
+            bytes += column.type().isString() ? size : 0;
+            product *= size > 1 && size <= Integer.MAX_VALUE ? (double) size : 1;
         }
         if (bytes > LaneRun.MAX_ROW_BYTES) {
             throw Engine.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
         }
-        if (bytes <= LARGE_BYTES) {
+        if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) {
             call(row);
             return;
         }

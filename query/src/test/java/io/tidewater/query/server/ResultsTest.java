@@ -9,6 +9,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
@@ -137,6 +138,30 @@ class ResultsTest {
         assertThat(rows(live, "SELECT word FROM words ORDER BY 1")).isEqualTo(expected);
         assertThat(rows(live, "SELECT count(DISTINCT word) FROM words"))
                 .containsExactly(Long.toString(expected.stream().distinct().count()));
+    }
+
+    @Test
+    void repeatedValuesKeepTheirNullsThroughGroupsAndFunctions() throws SQLException {
+        BytesVector dictionary = BytesVector.of("ab", "a word of over twelve bytes", "unused");
+        long[] nulls = Bits.allocate(6000);
+        IntStream.range(0, 6000).filter(row -> row % 3 == 2).forEach(row -> Bits.set(nulls, row));
+        var tags = new BytesVector(
+                dictionary.data(),
+                dictionary.offsets(),
+                IntStream.range(0, 6000).map(row -> row % 3 % 2).toArray(),
+                nulls);
+        var column = new Column(1, "tag", ColumnType.of(Kind.TEXT), true);
+        server.mirror.commit(new TableSchema(9, 1, "public", "tags", List.of(column), List.of(1)), RowBlock.of(tags));
+
+        assertThat(rows(
+                        live,
+                        "SELECT length(max(tag)), count(*) FROM tags GROUP BY tag HAVING tag IS NOT NULL ORDER BY 1"))
+                .containsExactly("2|2000", "27|2000");
+        assertThat(
+                        rows(
+                                live,
+                                "SELECT coalesce(upper(regexp_substr(tag, 'w.*')), 'none'), count(*) FROM tags GROUP BY 1 ORDER BY 1"))
+                .containsExactly("WORD OF OVER TWELVE BYTES|2000", "none|4000");
     }
 
     @Test
