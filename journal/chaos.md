@@ -29,6 +29,7 @@ The first two rows ran on a shared 32-core machine at a load of 40 to 120, so ti
 | cluster | faults | load | result |
 |---|---|---|---|
 | One machine; 1, 3 or 5 store nodes and 1 or 3 source nodes; 11 runs | 710, of which 137 in a giant transaction and 84 in DDL | 100 commits/s offered; 465,724 acknowledged, 76,787 reads checked | No wrong answer and no lost commit. Two runs wedged, on the first bug below. Both seeds passed after the fix; the nine runs that passed had 642 faults. |
+| One shared machine, `--isolate`, with Iceberg reads; seeds 21, 3 and 22 | 95, of which 23 full disks and 10 slow ones | 36,036 commits, 472 Iceberg reads | Passed, after seed 21 had [wedged a node](changing-leaders.md#bugs) and that was fixed. |
 | PostgreSQL 15 into MinIO | 50, of which 12 crashes of PostgreSQL | 24,281 commits | Passed. |
 | PostgreSQL 15 and 18 into MinIO, with large transactions streamed; 6 runs | 180, of which 50 crashes of PostgreSQL | 97,591 commits | Passed. Its tables start empty, so `CopyUnderFaultsTest` covers copies: 24 histories passed. |
 | Ten 2-core virtual machines, with TLS | 16 power losses, of one node, a whole role or all; 20 partitions; 1 pause | 85,291 commits, giants of up to 500,000 rows | Passed. |
