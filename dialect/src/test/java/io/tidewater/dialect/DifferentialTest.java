@@ -112,6 +112,18 @@ class DifferentialTest {
     }
 
     @Test
+    void answersWhatOnlyLaterVersionsAccept() {
+        var ours = (Answer.Table) mirror.answer(
+                Probe.of("SELECT encode(min(p), 'hex') FROM (SELECT photo AS p FROM products WHERE photo <> '')"),
+                ZoneOffset.UTC);
+        var theirs = (Answer.Table) Answer.of(
+                postgres,
+                Probe.of("SELECT encode(photo, 'hex') FROM products WHERE photo <> '' ORDER BY photo LIMIT 1"));
+
+        assertThat(ours.rows()).isEqualTo(theirs.rows());
+    }
+
+    @Test
     void builtInTypesHavePostgresIdsAndNames() {
         var types = (Answer.Table) Answer.of(
                 postgres, Probe.of("SELECT concat_ws(' ', oid, typarray, typname, oid::regtype) FROM pg_type"));

@@ -150,7 +150,7 @@ final class AggregateFunctions {
                 : site.at(0);
         if (value.type().is(Kind.RECORD)
                 || (value.type().is(Kind.OPAQUE) && value.type().identity() != PrintedType.INET)
-                || Set.of(Kind.BOOL, Kind.BYTEA, Kind.UUID, Kind.JSON, Kind.JSONB)
+                || Set.of(Kind.BOOL, Kind.UUID, Kind.JSON, Kind.JSONB)
                         .contains(value.type().kind())) {
             throw Resolution.missing(name, false, List.of(value.type()));
         }

@@ -1,8 +1,6 @@
 package io.tidewater.dialect.syntax;
 
 import io.tidewater.dialect.syntax.Source.JoinType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.TokenCursor;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
@@ -79,12 +77,7 @@ final class SourceParser {
             if (parser.peekQuery()) {
                 Query query = parser.queries.query();
                 in().expectSymbol(")");
-                Source.Alias alias = alias();
-                if (alias == null) {
-                    throw new PgException(SqlState.SYNTAX_ERROR, "subquery in FROM must have an alias")
-                            .withHint("For example, FROM (SELECT ...) [AS] foo.");
-                }
-                return new Source.Derived(query, lateral, alias);
+                return new Source.Derived(query, lateral, alias());
             }
             Source joins = source();
             in().expectSymbol(")");

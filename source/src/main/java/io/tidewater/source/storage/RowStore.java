@@ -84,7 +84,7 @@ public final class RowStore implements AutoCloseable {
                 // Whole, a large file's filter can outgrow its part of the cache and be read again for each lookup.
                 .setPartitionFilters(true)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setMetadataBlockSize(16 << 10)
+                .setMetadataBlockSize(256 << 10)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return owned(new Options())
                 .setCreateIfMissing(true)

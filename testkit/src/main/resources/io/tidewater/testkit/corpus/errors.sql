@@ -60,12 +60,10 @@ SELECT coalesce(state, '') FROM products
 SELECT id FROM products WHERE state = category
 SELECT 1 year
 SELECT placed_at::date day FROM orders
-SELECT min(photo) FROM products
 SELECT CASE WHEN id < 0 THEN 1 / 0 END FROM pairs
 SELECT id FROM pairs WHERE id > 0 OR 2147483647 + 1 > 0
 SELECT coalesce(id, 1 / 0) FROM pairs
 SELECT id IS UNKNOWN FROM pairs
-SELECT * FROM (SELECT 1)
 SELECT id COLLATE "C" FROM pairs
 SELECT 1::float(54)
 SELECT 1::numeric(3, 2, 1)
