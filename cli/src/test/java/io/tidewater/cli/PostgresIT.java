@@ -71,14 +71,14 @@ class PostgresIT {
         }
     }
 
-    /** Only answers are judged here, never times. */
+    /** The main job would judge times as well. This scenario has its traffic and answer checks, and more queries. */
     @Test
     void mirrorsKestrelIntoMinio(@TempDir Path folder) throws Exception {
         try (var postgres = TestPostgres.start(15);
                 var minio = new TestMinio(folder);
                 var cluster = new TestCluster(folder.resolve("cluster"))) {
             String out = run(
-                    "bench --keep --rate 100 --analysts 5 --start-rows 50k --tables 8 --warm-up 1s --duration 3s --seed 1",
+                    "bench adhoc --keep --rate 100 --analysts 5 --start-rows 50k --tables 8 --warm-up 1s --duration 3s --seed 1",
                     folder,
                     postgres,
                     minio);
