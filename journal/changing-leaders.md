@@ -45,6 +45,9 @@ Each has a test that failed before its fix.
 | A deposed leader answered "duplicate key" and "no such table" from its outdated rows. | Reading. | Only rows and empty updates had a quorum check. | These errors have one too. |
 | A lone member did not start after damage in old log. | The last review. | The log was cut at the damage, below its snapshot. | Damage that the snapshot covers drops the log before it, and loses nothing. |
 
+Before the snapshot's fix, a leader and its successor also ran out of heap on separate machines, a minute after a node had been restarted on its own disk. The successor never committed its takeover, as if both
+had been sending that node a snapshot, but nothing shows why it would have needed one. It has not recurred since. A leader now logs each snapshot that it sends.
+
 One more has no test, since it needs a kill between a write and its sync, and then a power cut: Ratis takes every record that it finds at a start for synced. We now sync the open segment first.
 
 ### A log that ends within its snapshot

@@ -17,9 +17,12 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ratis's gRPC transport, with a leader that copes with followers that lost log. Ratis creates it by name. */
 public final class Transport implements RpcType {
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
     private static final String LISTENER = "tidewater.transport.listener";
 
     /** What a replica needs to hear from the leader's senders. */
@@ -66,6 +69,11 @@ public final class Transport implements RpcType {
 
         @Override
         public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(String id, SnapshotInfo snapshot) {
+            Transport.LOG.info(
+                    "Sending a snapshot to {}, which needs entry {}, while the log starts at {}",
+                    getFollowerId(),
+                    getFollower().getNextIndex(),
+                    getRaftLog().getStartIndex());
             return Iterables.transform(super.newInstallSnapshotRequests(id, snapshot), new ChunkBuffers()::adopt);
         }
 
