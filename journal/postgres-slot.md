@@ -29,8 +29,45 @@ stay only because the client parses less, which was not measured. A nearly close
 The stream while the mirror keeps up, since it brings each commit at once. Past `source.catch_up_backlog`, three connections each copy the slot, skip to a
 stretch of the log, and peek at it. The results wait on the server and are read in order, so capture's memory does not grow. The stream alone is commit 28ff3d4.
 
-Splitting tables or keys over several permanent slots was not built. Every slot would decode the whole log all the time, each transaction would need merging, and there
-would be several slots to lose.
+### The other ways, built
+
+Commit c77a848 has the client (`bench/slots`). It read 1.9M rows of Kestrel's traffic at a load of 40 to 70. CPU is PostgreSQL's, summed over its processes.
+
+| way | rows/s | user CPU | system CPU |
+|---|---|---|---|
+| Stream, text | 117,000 | 4.0 s | 12.0 s |
+| Stream, binary | 104,000 | 4.0 s | 14.1 s |
+| Paced stream, text | 256,000 | 4.4 s | 3.1 s |
+| **Paced stream, binary** | 273,000 | 3.9 s | 3.0 s |
+| Three streams, split by table | 136,000 | 7.1 s | 13.7 s |
+| The same, paced | 255,000 | 7.4 s | 7.0 s |
+| Three paced streams, split by a row filter on the key | 309,000 | 7.3 s | 9.9 s |
+| One peek, text | 513,000 | 2.7 s | 1.0 s |
+| One peek, binary | 520,000 (370,000 as the first reading) | 2.5 s | 1.1 s |
+| Three peeks, split by table | 578,000 | 3.8 s | 1.2 s |
+| Three peeks, split by row filter | 913,000 | 4.6 s | 1.2 s |
+
+Split streams gain almost nothing for twice the CPU, since each still decodes the whole log. Peeks split by key are about as fast as stretches (below). But they need publications that were there before the backlog, an integer key, and
+every transaction merged again, so stretches stay.
+
+We had dismissed a small receive window because it would throttle a link with latency. It is now used on loopback only (`PacedSockets`). It takes both a small window and a pause. On narrow rows, against 136,000 to 193,000 rows/s
+with neither: a 1 ms pause alone gave 192,000; 16 KB with 0.2 ms, 179,000; 16 KB with 1 ms, 381,000; 32 KB with 2 ms, which we kept, 388,000. A remote link and a Unix socket were not measured.
+
+`REPLICA IDENTITY FULL`, on an update of 400,000 narrow rows, twice each: 117 and 129 MB of log against 98, 56 MB of messages against 29, and 1.3 and 1.7 s to peek against 0.4. It stays, for the reasons in [postgres-copy-and-ddl.md](postgres-copy-and-ddl.md).
+
+### One scout for all stretches
+
+Timing each step showed that a connection spent about 40% of its time skipping the other connections' stretches, twice each, since one pass moves the restart point only one step. Now one slot skips ahead and the others copy it.
+Each skipping for itself is commit c77a848. Both read 4.9M rows in 2.5 GB of log, only counting, at a load of about 70.
+
+| | seconds, three runs | PostgreSQL's CPU |
+|---|---|---|
+| Each skips for itself | 8.8, 8.1, 8.9 | 18.1, 18.4, 17.2 s |
+| One scout | 8.3, 5.4, 4.7 | 13.3, 12.4, 12.1 s |
+
+The first run of each had a cold JVM, and the third had stretches of 384 MB. From end to end at that load the scout was no faster: 20.1 and 19.5 s against 16.3 and 18.3 s. We kept it for the database's CPU.
+
+### Against Debezium
 
 `scripts/bench-postgres` drains one backlog with both. Tidewater is timed from starting its process until the last row is in the target tables; Debezium 3.7.1 from its first row
 to its last, only counting. Both read tables that have `REPLICA IDENTITY FULL`.
@@ -41,6 +78,18 @@ to its last, only counting. Both read tables that have `REPLICA IDENTITY FULL`.
 | 5.5M | 40 to 100 | 228,000 | 57,000 | 4.0 | 19.5 s and 19.3 s |
 | 7.0M | 65 to 95 | 407,000 | 70,000 | 5.8 | 32.1 s and 26.5 s |
 
+Those three are of version 0.1.0. Later runs, with the scout unless stated:
+
+| rows | load | Tidewater | Debezium | ratio | PostgreSQL's CPU for each |
+|---|---|---|---|---|---|
+| 4.8M | 20 to 35 | 430,000 | 79,000 | 5.5 | 17.1 s and 18.3 s |
+| 3.3M, PostgreSQL 15 | 37 to 75 | 315,000 | 88,000 | 3.6 | 16.5 s and 11.4 s |
+
+There is still no figure from a quiet machine. Six runs there, three of each version, were given 220 s for `scripts/bench-postgres 40`, which was too little: each had drained and verified its mirror, and was stopped before
+Debezium's count, on which the printed rates depend.
+
+On PostgreSQL 18 the script flatters the catch-up: its traffic runs through another mirror, which logs a restart point each second. With capture down, or on 15, there is one only every 15 s.
+
 Debezium is bound by its one source thread, and reached 156,000 rows/s in the design's prototype on a quieter machine, so the ratio may be smaller there.
 
 600,000 rows/s from end to end was not reached, and backlogs this small are mostly fixed costs. In a drain of 3.3M rows that took 16 s, starting the JVM took 5 s, the first stretch 2.5 s, and
@@ -50,9 +99,32 @@ The first run stalled for 6 s on 60 `CREATE TABLE`s, because each commit waited 
 
 ## Large transactions
 
-PostgreSQL can stream a transaction while it is open. We left that off. The sender would be just as slow for each row, and small commits would wait behind those rows the whole time. It would also
-make savepoints our problem, including those that hold our own DDL messages. Instead, a large transaction moves to the faster reader halfway: decoding is
-deterministic, so the messages that already came are skipped by count. A 2M-row insert could be read 9.1 s after its commit, against 16.7 s with the stream alone. Later commits wait that long.
+At first they were read only after their commit, moving to the faster reader halfway. Later commits waited all that time. Now PostgreSQL streams them while they are open. Other commits' worst staleness around 5M rows, by `scripts/bench-postgres-giant`:
+
+| | insert, open 6 to 7 s | update, open 12 to 15 s |
+|---|---|---|
+| Read after the commit (94abb5e), one run | 17.9 s | 30.8 s |
+| Streamed, two runs | 10.1 and 9.0 s | 7.6 and 7.2 s |
+
+What remains is the sender: about 300,000 of these rows a second, against an insert that writes 700,000. So the delay still grows with a transaction that is written this fast, and the split streams above would not cure it.
+
+PostgreSQL's own subscriber spools a streamed transaction and applies it at the commit, which would again make later commits wait for every row. Instead `Forecast` passes rows to capture's chunks at once, under the tables that it expects the transaction's DDL
+to produce. The commit runs the DDL through the real catalog and compares. A wrong forecast costs a second reading, never a wrong row. Only what cannot be forecast is spooled. A chunk cannot be trimmed, so savepoints start new ones, at most four in a row.
+
+Streaming had four traps, on both 15.18 and 18.6:
+
+- **PostgreSQL can omit the abort of a subtransaction.** If it had spilled the subtransaction's changes to disk, as after a restart of capture, it streams them and never takes them back: 20,000 rolled-back rows would have been mirrored. So each commit asks
+  `pg_xact_status` about the subtransactions that it kept.
+- A streamed logical message carries the top transaction's id, so a rollback cannot tell whose DDL notice it was. Notices now name their subtransaction. One that does not, from the functions of 0.1.0, means a second reading.
+- After a `TRUNCATE` is rolled back to a savepoint, the streaming sender fails with "could not map filenumber", though it decodes the same log whole. The random test found it. We then read unstreamed, and trust no stream after any DDL is rolled back.
+- An empty transaction is skipped when sent whole, but its commit is sent if it was streamed. Published as the last commit, it would be missing on resume, and look like a lost history. It is not published. This one came from reasoning, not from a failure.
+
+`kill -9` of capture inside a savepoint of a 1.5M-row transaction, and of PostgreSQL with one more open, left the mirror equal to the source on both versions, with a 512 MB heap.
+
+## A second capture node
+
+The slot's `active` flag was the only exclusion, and it is clear during a catch-up. A second node that had read an older head found the slot confirmed past it, took it for moved, and dropped it before fencing anyone. `SecondNodeTest` reproduced that.
+An advisory lock now admits one node. That is not enough alone, since the head may have been read before the last holder's final entries, so it is read again before a slot is replaced.
 
 ## The copy and the guard
 
