@@ -3,35 +3,55 @@
 **Question.** Query nodes share nothing but the store, so analysts should scale with machines. But every node ingests every change,
 and every read asks the store for the head. Does either get in the way?
 
-**Method.** Commit `75b44a4` on AMD EPYC virtual machines, one for each node, with TLS, linked by tunnels of about 100 MB/s that use
-the machines' own cores. Query and apply machines had 4 cores, store machines 2 or 4, and the source and the load generator 8 each.
-`tidewater bench ramp --rate 8000 --start-rows 10M --warm-up 40s --duration 15s`. Single runs; all 600 checked answers in each were
-right, and `verify` passed. The source used 3 of its 8 cores, so 8,000 commits/s was not its limit, which we did not look for.
+**Method.** AMD EPYC virtual machines, one for each node, with TLS, linked by tunnels that use the machines' own cores. Their speeds differ by up to a factor
+of two. Query, apply and store machines had 4 cores, and the source and the load generator 8 each. Single runs, each with 600 answers checked and `verify` at the end.
 
-| analysts for each query machine | 1 machine: p50, p99 | its cores | 8 machines: p50, p99 | their cores |
+**The source's limit** came first. One source machine passed every gate at 14,000 and 19,000 commits/s, with a commit p99 of 32 and 81 ms, and at 22,000 held 20,600.
+Three held 16,000 with a p99 of 148 ms. So 19,000 is at the edge: in the ramps below every commit was acknowledged, but a step's commit p99 was anywhere from 67 to 310 ms.
+
+## The curve
+
+Commit `0852f35`, `tidewater bench ramp --rate 19000 --start-rows 10M --warm-up 45s --duration 14s`. Each cell is the dashboards' p99, and the query machines' cores.
+
+| analysts for each machine | 1 machine | 2 | 4 | 8 |
 |---|---|---|---|---|
-| 50 | 64, 110 ms | 1.3 | 62, 110 ms | 9.3 |
-| 100 | 66, 120 ms | 2.1 | 61, 118 ms | 13.1 |
-| 150 | 67, 220 ms | 2.3 | 62, 121 ms | 16.3 |
-| 200 | 67, 155 ms | 2.7 | 62, 131 ms | 19.6 |
-| 300 | 362, 1,394 ms | 3.5 | 104, 4,024 ms | 25.4 |
+| 50 | 93 ms, 1.5 | 145 ms, 2.8 | Q1 | 97 ms, 9.8 |
+| 100 | 110 ms, 2.3 | 117 ms, 4.0 | Q2 | 141 ms, 15.9 |
+| 150 | 211 ms, 2.8 | 258 ms, 5.3 | Q3 | 197 ms, 19.2 |
+| 200 | 1,978 ms, 3.4 | 1,325 ms, 6.6 | Q4 | 694 ms, 23.3 |
+| 250 | | | Q5 | 5,243 ms, 26.3 |
 
-Eight machines served 8 times the analysts, to the ramp's coarse step. Each gives out between 200 and 300, when its 4 cores are full.
-The slope is about 8.5 ms of CPU for each query, over 0.7 cores for following the changes. The store took 2.6 to 3.3 cores throughout,
-because a node's head checks are shared and have a ceiling.
+Each machine gives out at about 200, when its 4 cores are full. Eight seem to do better than one only because the first machine was one of the slower, and 200 is just past its limit.
+The slope is 9 to 12 ms of CPU for each query, over about 0.9 cores for following the changes. The store took 1.1 to 2.9 cores throughout, because a node's head
+checks are shared and have a ceiling. At 8,000 commits/s, release 0.1.0 had served 200 analysts on one machine and 1,600 on eight, with p99s of 155 and 131 ms.
 
-**Killing one machine of each role,** with 1,000 analysts, 8 query, 3 source and 2 apply machines, each down for 15 s. None of 200,002
-queries failed.
+## Killing one machine of each role
+
+Commit `dfd8b01`, 14,000 commits/s, 1,000 analysts, 8 query, 3 source and 2 apply machines. Each node was killed and restarted 15 s later. None of 150,005 queries failed, and the slowest took 754 ms.
 
 | killed | worst second's dashboard p99 | worst second's staleness p99 | writes |
 |---|---|---|---|
-| A query node | 837 ms | under 1.5 s | unaffected |
-| The committer | under 300 ms | under 1.5 s | unaffected |
-| The store's leader | 2.2 s, and over 400 ms for 8 s; the slowest query took 2.3 s | 2.4 s | unaffected |
-| The source's leader | 170 ms | 5.4 s | stopped for 1.6 s |
+| A query node | 571 ms | 1.4 s | unaffected |
+| The committer | 153 ms | 1.3 s | unaffected |
+| The store's leader | 547 ms | 1.6 s | unaffected |
+| The source's leader | 281 ms | 6.1 s | Stopped for 1.2 s. The slowest commit waited 5.4 s, and the queue lasted 40 s. |
 
-The store's leader is the costly one, since no read can prove its position without it. The queue then takes seconds to clear, because
-each analyst's connection serves its overdue panels one at a time.
+In 0.1.0 the store's leader was the costly one, at 2.3 s. Voters now stand for election as soon as they find its port closed. The source's new leader starts well below the offered rate, probably
+because it has compiled none of its SQL path, and this close to its limit it catches up slowly.
 
-**Not done.** Two and four query machines. A billion mirrored rows: by the sizes at 100M, the source and three store copies need about
-110 GB, and the largest disk at hand had 80.
+**The first such run, at `2928c5a`, lost two source nodes.** A minute after the leader's kill, its successor ran out of heap, and 14 s later so did the third node. After a restart `verify` passed.
+We took no heap dump. It fits a fault found separately at that time, a leader keeping every chunk of a snapshot that it sends, which `beb0a6f` mends. WIPE
+
+## Changing nodes under traffic
+
+At 8,000 commits/s and 200 analysts on two query machines, we restarted all ten nodes 15 s apart, which also upgraded them from 0.1.0. Then we added a store node and a query node,
+replaced one of each with an empty folder, and drained the new store node. None of 50,000 queries failed, every checked answer was right, and `verify` passed.
+
+| step | result |
+|---|---|
+| Restart | Healthy after 3 to 8 s, and one source node after 14. |
+| The source's leader restarts | Writes stopped for 5.1 s, and staleness reached 7.1 s. The node before it had only just caught up. |
+| The second query node restarts | All 200 analysts moved to the first, itself 15 s old and on 4 cores. They waited up to 5.6 s, for about 20 s. |
+| A store node is added, replaced or drained, with 1.2 GB stored | It had its share within 15 s, was healthy after 11 s, and was empty after 9 s. |
+
+It found one bug. A rebalance that met a deleted object made `status` report a damaged copy.

@@ -128,6 +128,7 @@ public final class RowStore implements AutoCloseable {
                 // count of files it would always come first, and that level would grow without end. By size they take
                 // turns.
                 .setLevel0FileNumCompactionTrigger(56)
+                .setMaxBytesForLevelBase(512 * MIB)
                 .setOptimizeFiltersForHits(true);
     }
 
