@@ -1,7 +1,12 @@
 # A billion rows
 
 **Question.** Does anything in the mirror grow with the size of the tables? [Performance](../docs/performance.md#a-billion-rows) has the runs.
-RESULTS
+Nothing showed in the dashboards. Their p99 was 91 and 101 ms, against 90 and 104 ms on like machines with 20M and 10M starting rows. Query nodes restarted at 800M rows served 2 s after their JVMs were up.
+One cost does grow. When updates first spread over all history, the first apply round took about 30 s, and apply needed 90 s to be back at its 10 s interval, probably while it read every file's keys.
+With random keys, apply's process held 8.7 GB at 400M rows.
+
+The source and the store ran `0eb79ba`. Apply and query nodes were restarted during the load with `2928c5a`, and with `tables.retention` raised to 10 minutes so that `verify` could finish.
+The run with random keys was on `f874219`'s row storage and 0.1.0's mirror. It stopped at 400M rows because the source loaded only 400,000 a second.
 
 ## The source was the obstacle
 
@@ -40,4 +45,4 @@ The second attempt went on with a network disk added to the volume. Its random r
 ## `verify` grows with the data
 
 It reads every row on both sides, and has to finish reading the mirror within `tables.retention`. In that second attempt it did not, with a retention of two minutes. It was using 1.5 of
-8 cores, since each thread waited for the store, and now has up to 32 threads. VERIFY
+8 cores, since each thread waited for the store, and now has up to 32 threads. At a billion rows it took 305 s before that change.

@@ -15,14 +15,14 @@ Commit `0852f35`, `tidewater bench ramp --rate 19000 --start-rows 10M --warm-up 
 
 | analysts for each machine | 1 machine | 2 | 4 | 8 |
 |---|---|---|---|---|
-| 50 | 93 ms, 1.5 | 145 ms, 2.8 | Q1 | 97 ms, 9.8 |
-| 100 | 110 ms, 2.3 | 117 ms, 4.0 | Q2 | 141 ms, 15.9 |
-| 150 | 211 ms, 2.8 | 258 ms, 5.3 | Q3 | 197 ms, 19.2 |
-| 200 | 1,978 ms, 3.4 | 1,325 ms, 6.6 | Q4 | 694 ms, 23.3 |
-| 250 | | | Q5 | 5,243 ms, 26.3 |
+| 50 | 93 ms, 1.5 | 145 ms, 2.8 | 132 ms, 4.7 | 97 ms, 9.8 |
+| 100 | 110 ms, 2.3 | 117 ms, 4.0 | 132 ms, 6.8 | 141 ms, 15.9 |
+| 150 | 211 ms, 2.8 | 258 ms, 5.3 | 141 ms, 8.1 | 197 ms, 19.2 |
+| 200 | 1,978 ms, 3.4 | 1,325 ms, 6.6 | 395 ms, 10.0 | 694 ms, 23.3 |
+| 250 | | | 8,413 ms, 11.8 | 5,243 ms, 26.3 |
 
-Each machine gives out at about 200, when its 4 cores are full. Eight seem to do better than one only because the first machine was one of the slower, and 200 is just past its limit.
-The slope is 9 to 12 ms of CPU for each query, over about 0.9 cores for following the changes. The store took 1.1 to 2.9 cores throughout, because a node's head
+Each machine gives out at about 200, when its 4 cores are full. So four and eight beat one and two by less than it seems: 200 was just past the limit there, and just within it here.
+The slope is 9 to 13 ms of CPU for each query, over 0.7 to 0.9 cores for following the changes. The store took 1.1 to 2.9 cores throughout, because a node's head
 checks are shared and have a ceiling. At 8,000 commits/s, release 0.1.0 had served 200 analysts on one machine and 1,600 on eight, with p99s of 155 and 131 ms.
 
 ## Killing one machine of each role
@@ -40,7 +40,7 @@ In 0.1.0 the store's leader was the costly one, at 2.3 s. Voters now stand for e
 because it has compiled none of its SQL path, and this close to its limit it catches up slowly.
 
 **The first such run, at `2928c5a`, lost two source nodes.** A minute after the leader's kill, its successor ran out of heap, and 14 s later so did the third node. After a restart `verify` passed.
-We took no heap dump. It fits a fault found separately at that time, a leader keeping every chunk of a snapshot that it sends, which `beb0a6f` mends. WIPE
+We took no heap dump. It fits a fault found separately at that time, a leader keeping every chunk of a snapshot that it sends, which `beb0a6f` mends.
 
 ## Changing nodes under traffic
 

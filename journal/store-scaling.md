@@ -20,12 +20,12 @@ The bottlenecks, in the order met:
 
 One put in eight had timed out. We ran 160 writers of 4 MiB objects three times for 20 s on the same hundred machines, starting 25 s after the nodes.
 
-| build | MB/s in the three runs | retried puts |
+| build | MB/s in the three runs | retries, in about 2,500, 5,000 and 6,000 puts |
 |---|---|---|
-| 0.1.0's store | 430, 910, 1,280 | 1 in 5, 1 in 56, 1 in 175 |
-| Progress reports for every piece of an upload | 370, 870, 1,550 | about as many, and the slowest puts took 30 s |
-| Reports for each MiB (`f874219`), a longer wait for the third copy, and no polling of a slow leader | 500, 1,000, 1,290 | 1 in 10, 1 in 40, 1 in 55 |
-| The same, and the leader names swamped nodes (`eb92161`) | 540, 1,030, 1,280 | 1 in 17, 1 in 110, 1 in 300 |
+| 0.1.0's store | 430, 910, 1,280 | 453, 83, 35 |
+| Progress reports for every piece of an upload | 370, 870, and out of step | 230, 115, 65; the slowest puts took 30 s |
+| Reports for each MiB (`f874219`), a longer wait for the third copy, and no polling of a slow leader | 500, 1,000, 1,290 | 170 on ten of the 16 clients, 130, 111 |
+| The same, and the leader names swamped nodes (`eb92161`) | 540, 1,030, 1,280 | 168, 46, 20 |
 
 So most of the old figure was a cold start. A hundred nodes each see too few requests to get compiled, and shake hands with each other for the first time.
 Three things then fed on themselves.
