@@ -85,6 +85,8 @@ class PostgresIT {
 
             JsonNode report = Json.MAPPER.readTree(out.lines().toList().getLast());
             assertThat(report.get("missed_gates")).isEmpty();
+            assertThat(report.findValuesAsText("failed_queries")).containsOnly("0");
+            assertThat(report.required("commit_errors")).isEmpty();
             assertThat(cluster.run("verify").succeeded().out())
                     .doesNotContain("DIFFERENT")
                     .contains("rows, equal");
