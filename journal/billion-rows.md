@@ -45,4 +45,5 @@ The second attempt went on with a network disk added to the volume. Its random r
 ## `verify` grows with the data
 
 It reads every row on both sides, and has to finish reading the mirror within `tables.retention`. In that second attempt it did not, with a retention of two minutes. It was using 1.5 of
-8 cores, since each thread waited for the store, and now has up to 32 threads. At a billion rows it took 305 s before that change.
+8 cores, since each thread waited for the store, and now has up to 32 threads. At a billion rows the mirror's side then took 90 s, where it had taken over 200. The whole took 305 s before the change and was not timed to its end after it:
+the source's side runs on a quarter of its cores, and is now the slower. At that pace a mirror of more than about 10 billion rows needs a longer retention than the default, or a larger machine.

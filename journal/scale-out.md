@@ -40,7 +40,9 @@ In 0.1.0 the store's leader was the costly one, at 2.3 s. Voters now stand for e
 because it has compiled none of its SQL path, and this close to its limit it catches up slowly.
 
 **The first such run, at `2928c5a`, lost two source nodes.** A minute after the leader's kill, its successor ran out of heap, and 14 s later so did the third node. After a restart `verify` passed.
-We took no heap dump. It fits a fault found separately at that time, a leader keeping every chunk of a snapshot that it sends, which `beb0a6f` mends.
+We took no heap dump. It fits a fault found separately at that time, a leader keeping every chunk of a snapshot that it sends, which `beb0a6f` mends. Why a node that restarted on its own disk
+would have needed a snapshot is not explained. In a later run at `dfd8b01`, two successive leaders were wiped 10 s apart, by a slip in our timing. The third node sent both their snapshots of about 3 GB with at most 1 GB of
+live heap. Writes stopped for 48 s, until the first had its rows, and `verify` passed.
 
 ## Changing nodes under traffic
 
