@@ -45,6 +45,31 @@ Single runs on a machine whose load was 40 to 90, by the new clock.
 | `9c5f8bc` | Rounds side by side. An encoded batch counts only its files against capture's memory. | 2.6 to 2.8 | 5.6 to 6.1 s | Capture's reading thread: 39% decompressing, 14% loading the log. |
 | `b63c4cb` | One helper loads and decompresses ahead. | 2.7 | 6.2 s | The helper, it seems: the reader was never blocked by uploads. |
 | `018b605` | Several helpers decompress. With 90% amendments: | 2.4 | 4.9 s | One thread matched keys for 1.6 s. A round that the outage had caught took 3.9 s. |
-| `43ffaff` | Keys are matched on several threads, and a failed round is retried in smaller passes. The same traffic: | 3.1 | 4.5 s | |
+| `43ffaff` | Keys are matched on several threads, and a failed round is retried in smaller passes. The same traffic: | 3.1 | 4.5 s | The main traffic gave 3.3. No thread was busy throughout. |
+| `d419e85` | Reading further ahead, 12 encoders, shorter back-offs, larger heap regions for apply. The main traffic: | 3.6 | 4.1 s | About 2 s are fixed: the store's return, and the last slice's way to the tables. |
 
 Our first version started all rounds again when one failed. A store that is just coming back fails one quite often, which cost 1.4 s.
+
+## Old against new
+
+Alternately, on a machine that ran nothing else. It took about half as much CPU time again for the same work as the shared one. Both commits had the new scenario, and every run passed `verify`.
+
+| commit | million rows/s | the same by the old clock | CPU-s for each million |
+|---|---|---|---|
+| `94abb5e` | 0.88, 1.02, 1.00 | 0.93, 1.07, 1.06 | 4.75, 3.92, 3.52 |
+| `b13acb7` | 2.38, 2.54, 2.73 | 2.79, 2.98, 3.38 | 4.38, 3.94, 3.77 |
+
+Then `dad9933`, on another such machine, with one run of each variant. It was not alternated with `b13acb7`.
+
+| traffic | million rows/s | CPU-s for each million |
+|---|---|---|
+| Kestrel's | 2.65, 3.04 | 4.24, 3.33 |
+| `--variant amendments` | 2.60 | 4.09 |
+| `--variant uuid_keys` | 2.36 | 4.21 |
+| `--variant spread` | 2.97 | 3.44 |
+| `--tables 1000` | 2.73 | 3.70 |
+
+The rate meets its target, and no variant is under three quarters of it. UUID keys fall just short of four times the peak, 2.45M rows/s. The tables are small here, so every key is cached.
+
+**The CPU target is not safely met.** It was 2.2 to 3.1 CPU-s on the shared machine, and either side of 4 on these. The work for each row is as it was: most of it is encoding, once in capture and once in apply.
+The figure counts the source's whole process, in which RocksDB was still compacting the traffic before (4 of 45 CPU-s in one run). Copying row groups of inserts into merged files without decoding them is the next thing to try.
