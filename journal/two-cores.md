@@ -42,6 +42,13 @@ store node sent 64 requests, one after another, before it served. With those sha
 Our first pace, head checks every 200 ms on any crowded machine, was too slow for a lone client of four nodes: `DialectIT` took 246 s.
 That pace is now only for three nodes a core or more.
 
+## Still open: a store without a majority
+
+The test has passed four of five runs on two cores. Its faults depend on which nodes lead, and in the fifth (`223e447`) they took two of
+the three store nodes, one for 22 s. Recovery then took 39 s, so `fresh` failed: 30 s after the fault, live views had not yet moved.
+No safety check failed. That run was not profiled. A node needed 10 to 15 s to start on the busy cores in other runs, so the class
+archive below, which we rejected, is the first thing to try, and then the pauses between retries in capture and the store's client.
+
 ## Start-up: a class archive lost
 
 | `up` with ten nodes | wall | nodes' CPU |
@@ -52,7 +59,7 @@ That pace is now only for three nodes a core or more.
 
 The archive saves 1.4 CPU-seconds for each start of a node. It fits only one build on one JDK, so it cannot be shipped, and making it
 took a training run of the demo and then 14 s and 118 MB. A newcomer's first `demo`, and every run after a change to the code, would
-be slower by more than the archive saves. It does nothing for the load that failed the test. It was tried with JVM options alone, so
+be slower by more than the archive saves. It does nothing for the steady load. It was tried with JVM options alone, so
 it has no commit. JDK 25's AOT cache needs the same training run, and was not tried.
 
 | CPU-seconds of a command | 0.1.0 | quick compiler, serial collector (kept) | and an archive that the JVM writes at exit |
