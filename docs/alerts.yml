@@ -1,4 +1,5 @@
 # Example Prometheus rules. Scrape /metrics on each node's HTTP port, as the job "tidewater".
+# With TLS, the job needs basic_auth: the user tidewater and the TIDEWATER_STATUS_PASSWORD that `tidewater env` prints.
 groups:
   - name: tidewater
     rules:

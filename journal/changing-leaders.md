@@ -43,7 +43,7 @@ Each has a test that failed before its fix.
 | **Refilling a wiped node killed the leader, and then its successor.** | `bench failure` at the peak, with 3 GB of rows. Earlier runs had too few. | Ratis keeps each chunk of a snapshot for its time-out of 24 s, answered or not. At the disk's speed that is more than a 4 GB heap. | The chunks take turns in ten buffers. Pacing them to fit the heap would have allowed about 40 MB/s, little more than the rows grow by. |
 | At the peak, writes stopped for 4.4 s when the leader was paused. | The same run. | The node that had been killed before counted as healthy once it had applied the log as of its start. It was elected, and we infer that it first had seconds of later log to apply: that run's logs were lost. | A member has caught up only once it is within an election time-out of its leader, and only such a member is handed the lead. The gap was then 2.3 s. |
 | A deposed leader answered "duplicate key" and "no such table" from its outdated rows. | Reading. | Only rows and empty updates had a quorum check. | These errors have one too. |
-| A lone member did not start after damage in old log. | The last review. | The log was cut at the damage, below its snapshot. | Damage that the snapshot covers drops the log before it, and loses nothing. |
+| A lone member did not start after damage in old log. | Reading. | The log was cut at the damage, below its snapshot. | Damage that the snapshot covers drops the log before it, and loses nothing. |
 
 Before the snapshot's fix, a leader and its successor also ran out of heap on separate machines, a minute after a node had been restarted on its own disk. The successor never committed its takeover, as if both
 had been sending that node a snapshot, but nothing shows why it would have needed one. It has not recurred since. A leader now logs each snapshot that it sends.

@@ -72,10 +72,10 @@ That sequence became the fault `forgetful_majority`, which caught it at the firs
 One check was wrong. `bounded` first demanded that the backlog never pass the bound, and failed by about 200 KB in three runs. The promise is that writes are refused at the bound, and a write admitted just
 below it still finishes. It now fails if any transaction that begins after the bound was reached commits, or if the backlog passes it by more than the writes that can be under way. Those three histories pass it.
 
-Not fixed:
+Not fixed at the time ([what came of it](#ten-nodes-on-two-cores)):
 
 - Ten nodes under this traffic saturate 2 cores (which here were shared as well). Recoveries then took 73 s to over two minutes, and both finished runs failed `fresh` and `progress`, with every answer right.
-  Six nodes failed `fresh`, at 38 s. Five nodes passed, and so did ten with the first compiler tier alone. So `ChaosIT` uses five nodes and that tier, with the checks unchanged, and CI does not run chaos on replicated groups.
+  Six nodes failed `fresh`, at 38 s. Five nodes passed, and so did ten with the first compiler tier alone. So `ChaosIT` used five nodes and that tier, with the checks unchanged, and CI did not run chaos on replicated groups.
 
 ## Review: capture's epoch is not the consensus term
 
@@ -93,4 +93,4 @@ and tell the operator to restore it. No run showed this. The quorum is now asked
 `ChaosIT` failed `fresh` and `progress` on 2 busy cores, where a restarted node took over 70 s to serve. It was first cut down to five
 nodes, which hid the fault and left CI with no chaos on replicated groups. The test is back as it was, and the system changed: ten
 JVMs were spending both cores in the optimising compiler, so nodes with less than a core each now use the first compiler alone. That was not
-enough: [the test still failed there](final-check.md).
+enough: [the test still failed there](final-check.md). [Later changes](two-cores.md) made it pass most runs.

@@ -33,7 +33,6 @@ With a 400 MB heap, 32 MB caches and 200 MB of query memory, a node sorted and s
 - **`memory_limit` does not count what percentiles collect.** A guard watches the process's memory outside the heap. See below.
 - **Too many threads make a spilling sort fail.** The sort above got `53200` on 8 threads and passed on one. The pool now has at most
   one thread for each 256 MB.
-
 - **A prepared plan keeps the hash tables of its last run.** After a failed `string_agg`, 168 MB stayed allocated for good. Plans of runs over 5 ms are no longer kept.
 
 ## Strings in flight
@@ -49,7 +48,7 @@ from an allocator that `memory_limit` does not count.
 | **Our own functions in DuckDB's allocators** | Exact, and the query that asks fails with an ordinary error in under a second. |
 
 The C API has no way to set an allocator, so `MemoryBudget` finds five functions in the library's symbol table, and checks that the allocator holds the very pointers that it
-expects before it replaces them. A release of DuckDB that differs fails at start-up, and so in every test. We first bounded only the default allocator, and the query still ran away: expressions use
+expects before it replaces them. A release of DuckDB whose allocator differs fails at start-up, and so in every test; a library that does not name the functions gets a warning and no bound. We first bounded only the default allocator, and the query still ran away: expressions use
 their database's. Then `max(text)` by group ran away, because it calls `new[]`. The translation now uses `arg_max`, which uses an arena.
 
 ## Which query holds the memory
