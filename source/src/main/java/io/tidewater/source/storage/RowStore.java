@@ -1,6 +1,8 @@
 package io.tidewater.source.storage;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,15 +78,11 @@ public final class RowStore implements AutoCloseable {
         long heap = Runtime.getRuntime().maxMemory();
         long memtableBytes = Math.clamp(heap / 16, 32 * MIB, 256 * MIB);
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
-                .setBlockCache(owned(new LRUCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB), 4, false, 0.5)))
+                .setBlockCache(blockCache(Math.clamp(heap / 4, 128 * MIB, 4096 * MIB)))
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(owned(new BloomFilter(10)))
                 // In the cache, so that native memory does not grow with the data.
                 .setCacheIndexAndFilterBlocks(true)
-                // Whole, a large file's filter can outgrow its part of the cache and be read again for each lookup.
-                .setPartitionFilters(true)
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setMetadataBlockSize(256 << 10)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return owned(new Options())
                 .setCreateIfMissing(true)
@@ -113,10 +111,13 @@ public final class RowStore implements AutoCloseable {
                 .setKeepLogFileNum(2);
     }
 
-    /** The two top levels are rewritten often, and stay cheap. The bottom level's filters would outgrow the cache, so it has none. */
+    /** The two top levels are rewritten often, and stay cheap. The bottom level's filters would outgrow the cache, so it has none, and the others are read in parts. */
     private Options dense(Options options) {
-        return options.setTableFormatConfig(
-                        ((BlockBasedTableConfig) options.tableFormatConfig()).setBlockSize(16 << 10))
+        return options.setTableFormatConfig(((BlockBasedTableConfig) options.tableFormatConfig())
+                        .setBlockSize(16 << 10)
+                        .setPartitionFilters(true)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setMetadataBlockSize(256 << 10))
                 .setCompressionPerLevel(List.of(
                         CompressionType.LZ4_COMPRESSION,
                         CompressionType.LZ4_COMPRESSION,
@@ -130,6 +131,12 @@ public final class RowStore implements AutoCloseable {
                 .setLevel0FileNumCompactionTrigger(56)
                 .setMaxBytesForLevelBase(512 * MIB)
                 .setOptimizeFiltersForHits(true);
+    }
+
+    /** A merged file's filter may take 20 MB. If a few outgrow their shard, each lookup reads one from the file again. */
+    private LRUCache blockCache(long bytes) {
+        int shardBits = LongMath.log2(bytes / (128 * MIB), RoundingMode.FLOOR);
+        return owned(new LRUCache(bytes, shardBits, false, 0.5));
     }
 
     /** Deleting a compaction's inputs at once keeps some disks busy for longer than a commit may take. */
