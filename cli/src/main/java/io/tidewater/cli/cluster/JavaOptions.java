@@ -37,9 +37,8 @@ public final class JavaOptions {
     private static final List<String> APPLY_OPTIONS = List.of(
             "-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m", "-XX:MaxHeapFreeRatio=90", "-XX:+UseTransparentHugePages");
 
-    /** Nodes that share cores would spend minutes in the optimising compiler, and gain nothing from G1's threads. */
-    private static final List<String> WHEN_CROWDED =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:+UseTransparentHugePages");
+    /** Nodes that share cores gain nothing from G1's threads. */
+    private static final List<String> WHEN_CROWDED = List.of("-XX:+UseSerialGC", "-XX:+UseTransparentHugePages");
 
     /** @param weight its claim on the host's memory, beside the other nodes there */
     private record Needs(Setting<OptionalLong> heap, int weight, long maxUsefulHeap, List<String> options) {}
@@ -55,7 +54,12 @@ public final class JavaOptions {
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        options.addAll(isCrowded(neighbours(config, node).count()) ? WHEN_CROWDED : needs.options());
+        long nodes = neighbours(config, node).count();
+        options.addAll(isCrowded(nodes) ? WHEN_CROWDED : needs.options());
+        if (nodes > Runtime.getRuntime().availableProcessors()) {
+            // With less than a core each, the optimising compiler takes the time that a restart needs.
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         return options;
     }
 
