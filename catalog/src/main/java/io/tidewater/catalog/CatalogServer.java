@@ -10,6 +10,7 @@ import io.tidewater.table.access.AccessStore;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,17 +63,18 @@ public final class CatalogServer {
             } catch (Refusal refusal) {
                 refuser.refuse(exchange, refusal);
             } catch (StoreException e) {
-                refuser.refuse(
-                        exchange,
-                        new Refusal(
-                                HttpURLConnection.HTTP_UNAVAILABLE,
-                                "ServiceUnavailable",
-                                String.valueOf(e.getMessage())));
+                refuser.refuse(exchange, unavailable(String.valueOf(e.getMessage())));
+            } catch (RejectedExecutionException _) {
+                refuser.refuse(exchange, unavailable("This node is stopping."));
             } catch (RuntimeException e) {
                 LOG.error("The catalog failed on {}.", exchange.getRequestURI().getRawPath(), e);
                 refuser.refuse(
                         exchange, new Refusal(HttpURLConnection.HTTP_INTERNAL_ERROR, "InternalError", e.toString()));
             }
         }
+    }
+
+    private static Refusal unavailable(String why) {
+        return new Refusal(HttpURLConnection.HTTP_UNAVAILABLE, "ServiceUnavailable", why);
     }
 }
