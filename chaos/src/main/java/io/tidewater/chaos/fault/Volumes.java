@@ -62,10 +62,13 @@ public final class Volumes {
 
     void free(NodeSpec node) {
         Shell.run("rm", "-f", filler(node));
+        // Otherwise a power loss soon after would bring the filler back.
+        Shell.run("sync", "-f", node.dataDir());
     }
 
+    /** A killed process may take a moment to let go of its files. */
     public void unmount(NodeSpec node) {
-        Shell.run("umount", node.dataDir());
+        Shell.run("sh", "-c", "for _ in $(seq 50); do umount \"$0\" && exit; sleep 0.2; done; exit 1", node.dataDir());
     }
 
     private void mount(NodeSpec node) {
