@@ -74,8 +74,12 @@ public final class Storage {
         return bytesFetched.get();
     }
 
-    /** Why blocks cannot be cached on disk, if the last attempt failed. Reads go on without them. */
+    /** Why blocks cannot be cached on disk. Reads go on without them. */
     public Optional<String> diskProblem() {
+        if (diskProblem != null) {
+            // No read may need the disk for a long time, and the node would count as failed until one did.
+            spill(new byte[CachedBytes.BLOCK_BYTES]).evicted();
+        }
         return Optional.ofNullable(diskProblem);
     }
 
