@@ -42,14 +42,45 @@ store node sent 64 requests, one after another, before it served. With those sha
 Our first pace, head checks every 200 ms on any crowded machine, was too slow for a lone client of four nodes: `DialectIT` took 246 s.
 That pace is now only for three nodes a core or more.
 
-## Still open: a store without a majority
+## A store without a majority
 
-The test has passed four of five runs on two cores. Its faults depend on which nodes lead, and in the fifth (`223e447`) they took two of
-the three store nodes, one for 22 s. Recovery then took 39 s, so `fresh` failed: 30 s after the fault, live views had not yet moved.
-No safety check failed. That run was not profiled. A node needed 10 to 15 s to start on the busy cores in other runs, so the class
-archive below, which we rejected, is the first thing to try, and then the pauses between retries in capture and the store's client.
+The test then passed four of five runs. Its faults depend on which nodes lead, and in the fifth (`223e447`) they took two of the three
+store nodes, one for 22 s. Recovery took 39 s, and `fresh` failed: 30 s after the fault, live views had not yet moved. No safety check failed.
 
-## Start-up: a class archive lost
+We repeated that fault by hand, with the loss of the source leader's disk, under the test's traffic. We had suspected long pauses between
+retries and the disk audit. It was the reverse: no pause was over a second, the audit took 2 s, and both cores were full throughout the
+outage, so the node that everyone awaited got 45% of one. In a profile of its start, 11% of all samples were query nodes retrying
+through the S3 client, and about as many were the other two store nodes refusing them and asking each other who leads. Three changes followed:
+
+- `Outage` paces retries. After eight unanswered requests in a row, over a second or more, an S3 client sends one for each twentieth of
+  the outage so far (at most 500 ms), and fails the others unsent. Calls to the store's leader pause as long. A node that awaits admission
+  polls at a tenth of the election time-out, which at the default is 50 ms as before.
+- A client gives a built-in store node four election time-outs to answer: 2 s as before, or 6 s on a crowded machine. Cold nodes outlasted 2 s, and got the request again.
+- From three nodes a core, `up` and `chaos` make a class archive. Store and source nodes list what they load as they first start, so no
+  training run is needed. It is named for the build and the JDK, renamed into place, and checksummed. `demo` and `bench` do without.
+
+| seconds from the last node's launch | before | paced | paced, with the archive (kept) |
+|---|---|---|---|
+| It has started. | 9.9 | 6.9 | 3.8 |
+| The store has a leader. | 12.0 | 9.7 | 5.2 |
+| Capture has taken over. | 17.5 | 14.3 | 8.1 |
+| Live views are under 10 s behind (sampled every 2 s). | 23.0 | 21.0 | 14.5 |
+| Share of a core for each query node, late in the outage | 16 to 29% | 7 to 13% | 6 to 12% |
+| Seconds that `up` took beforehand | 35 | | 57 |
+
+Pacing alone is within the noise of the end result. The archive's price is its dump: 24 s beside the new cluster, and 13.5 s on free cores
+once Bouncy Castle's signed jar was left out, as it now is. Leaving out lambdas would save 3 s more.
+
+With these changes the test's command passed its first run here, with two store nodes killed.
+
+### Still open: slower cores
+
+On virtual machines with two slower vCPUs, the test's command failed `fresh` in four runs of four before these changes, and in four of four
+after them, three times narrowly. First recoveries fell from 54-83 s to 37-64 s. In one of the later runs the last store node started 14 s
+after its launch, the store had a leader at 15 s, capture took over at 26 s, and live views moved at about 32 s. What remains is cold code
+on full cores. Not tried: a lower priority for query and apply nodes, and capture's takeover with fewer requests in a row.
+
+## First start: a class archive lost
 
 | `up` with ten nodes | wall | nodes' CPU |
 |---|---|---|
@@ -57,7 +88,7 @@ archive below, which we rejected, is the first thing to try, and then the pauses
 | Serial collector, huge pages (kept) | 23.8 s | 43.3 s |
 | The same with a shared archive of the 21,900 classes and lambdas that a demo loads | 16.5 s | 29.5 s |
 
-The archive saves 1.4 CPU-seconds for each start of a node. It fits only one build on one JDK, so it cannot be shipped, and making it
+This was an archive for every command, made in advance. It saves 1.4 CPU-seconds for each start of a node. It fits only one build on one JDK, so it cannot be shipped, and making it
 took a training run of the demo and then 14 s and 118 MB. A newcomer's first `demo`, and every run after a change to the code, would
 be slower by more than the archive saves. It does nothing for the steady load. It was tried with JVM options alone, so
 it has no commit. JDK 25's AOT cache needs the same training run, and was not tried.

@@ -1,5 +1,7 @@
 package io.tidewater.consensus;
 
+import com.google.common.collect.Comparators;
+import io.tidewater.base.Outage;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
@@ -26,6 +28,7 @@ public final class GroupClient implements AutoCloseable {
     private final PeerChannels channels;
     private final AtomicLong searchedAt;
     private final Duration searchEvery;
+    private final Outage outage = new Outage();
     private volatile KnownLeader leader;
 
     public GroupClient(Group group) {
@@ -56,12 +59,15 @@ public final class GroupClient implements AutoCloseable {
             for (long left = timeout.toNanos(); left > 0; left = deadline - System.nanoTime()) {
                 KnownLeader asked = leader;
                 try {
-                    return awaitUnlessDeposed(
+                    byte[] reply = awaitUnlessDeposed(
                             channels.call(asked.member(), rpc, request, Duration.ofNanos(left)), asked);
+                    outage.answered();
+                    return reply;
                 } catch (ExecutionException e) {
                     cause = asked.member().name() + ": " + e.getMessage();
+                    outage.failed(System.nanoTime());
                     searchForLeader(members);
-                    Thread.sleep(searchEvery.dividedBy(2));
+                    Thread.sleep(Comparators.max(searchEvery.dividedBy(2), outage.pause()));
                 } catch (TimeoutException _) {
                     cause = asked.member().name() + " no longer leads";
                 }
@@ -93,7 +99,7 @@ public final class GroupClient implements AutoCloseable {
     private void searchForLeader(List<NodeSpec> among) {
         long last = searchedAt.get();
         long now = System.nanoTime();
-        if (now - last >= searchEvery.toNanos() && searchedAt.compareAndSet(last, now)) {
+        if (now - last >= Comparators.max(searchEvery, outage.pause()).toNanos() && searchedAt.compareAndSet(last, now)) {
             for (NodeSpec member : among) {
                 var _ = channels.status(member).thenAccept(status -> learn(member, status));
             }

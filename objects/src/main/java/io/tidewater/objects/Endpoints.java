@@ -1,5 +1,7 @@
 package io.tidewater.objects;
 
+import java.util.Objects;
+import io.tidewater.base.Outage;
 import com.google.common.base.Suppliers;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -28,15 +30,17 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Endpoints implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
     /** With several addresses, giving up on a silent one early costs only a retry. */
-    private static final Duration SILENCE_WITH_ALTERNATIVES = Duration.ofSeconds(2);
+    static final Duration USUAL_SILENCE = Duration.ofSeconds(2);
 
     private static final Duration SILENCE_ALONE = Duration.ofSeconds(15);
-    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int MAX_CONNECTIONS = 512;
 
     private final SdkHttpClient http;
     private final List<Endpoint> all;
+    private final long shunNanos;
+    private final Outage outage = new Outage();
+    private volatile @Nullable RuntimeException unanswered;
 
     private static final class Endpoint {
         final AbsentKeys absentKeys;
@@ -57,13 +61,15 @@ final class Endpoints implements AutoCloseable {
         }
     }
 
-    Endpoints(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust) {
+    /** @param silence how long one of several addresses may leave a request unanswered */
+    Endpoints(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust, Duration silence) {
+        shunNanos = silence.toNanos() * 3 / 2;
         http = new HangUpAfterRefusal(Apache5HttpClient.builder()
                 .tlsTrustManagersProvider(trust == null ? null : () -> new TrustManager[] {trust})
                 .maxConnections(MAX_CONNECTIONS)
                 .connectionTimeout(CONNECT_TIMEOUT)
                 .expectContinueEnabled(false)
-                .socketTimeout(location.endpoints().size() > 1 ? SILENCE_WITH_ALTERNATIVES : SILENCE_ALONE)
+                .socketTimeout(location.endpoints().size() > 1 ? silence : SILENCE_ALONE)
                 .build());
         all = location.endpoints().isEmpty()
                 ? List.of(new Endpoint(http, via -> client(via, location, null, credentials)))
@@ -72,20 +78,35 @@ final class Endpoints implements AutoCloseable {
                         .toList();
     }
 
+    /** While no address answers, most calls are not sent, and fail as the last one did. */
     <T> T call(BiFunction<S3Client, AbsentKeys, T> request) {
+        if (!outage.admits(System.nanoTime())) {
+            throw Objects.requireNonNull(unanswered);
+        }
         Endpoint endpoint = choose();
         if (endpoint.inFlight.getAndIncrement() == 0) {
             endpoint.lastProgress = System.nanoTime();
         }
         boolean failed = false;
         try {
-            return request.apply(endpoint.client.get(), endpoint.absentKeys);
-        } catch (SdkClientException | UncheckedIOException | S3Exception e) {
-            failed = !(e instanceof S3Exception refusal) || refusal.statusCode() >= 500;
+            T answer = request.apply(endpoint.client.get(), endpoint.absentKeys);
+            outage.answered();
+            return answer;
+        } catch (S3Exception e) {
+            // A server's error may concern one key or all, so it neither begins an outage nor ends one.
+            failed = e.statusCode() >= 500;
+            if (!failed) {
+                outage.answered();
+            }
+            throw e;
+        } catch (SdkClientException | UncheckedIOException e) {
+            failed = true;
+            unanswered = e;
+            outage.failed(System.nanoTime());
             throw e;
         } finally {
             endpoint.lastProgress = System.nanoTime();
-            endpoint.shunnedUntil = endpoint.lastProgress + (failed ? SHUN_NANOS : 0);
+            endpoint.shunnedUntil = endpoint.lastProgress + (failed ? shunNanos : 0);
             endpoint.suspect = failed;
             endpoint.inFlight.decrementAndGet();
         }

@@ -2,6 +2,8 @@ package io.tidewater.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
@@ -62,13 +64,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final LongAdder bytesCreated = new LongAdder();
 
     public S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
-        this(location, credentials, null);
+        this(location, credentials, null, Endpoints.USUAL_SILENCE);
     }
 
     /** @param trust null for the authorities that the JVM trusts */
-    private S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust) {
+    private S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust, Duration silence) {
         this.location = location;
-        this.endpoints = new Endpoints(location, credentials, trust);
+        this.endpoints = new Endpoints(location, credentials, trust, silence);
     }
 
     /** Uses the cluster's keys if it has any, and otherwise the usual AWS settings. */
@@ -83,7 +85,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         TrustManager trust = builtIn && ClusterTls.isRequired(config)
                 ? ClusterTls.forClient(config).trustManager()
                 : null;
-        return new S3ObjectStore(location, credentials(config), trust);
+        // Nodes that are given longer to hear from their leader are slow, and a request sent again would slow them more.
+        Duration silence = Comparators.max(
+                Endpoints.USUAL_SILENCE,
+                builtIn ? config.get(Settings.ELECTION_TIMEOUT).multipliedBy(4) : Duration.ZERO);
+        return new S3ObjectStore(location, credentials(config), trust, silence);
     }
 
     public static AwsCredentialsProvider credentials(ClusterConfig config) {

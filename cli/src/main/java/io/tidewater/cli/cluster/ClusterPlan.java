@@ -76,7 +76,7 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
             return Map.of();
         }
         // Every read waits for about one interval, so the long one is only for machines that need it.
-        boolean packed = nodes >= 3 * Runtime.getRuntime().availableProcessors();
+        boolean packed = JavaOptions.isPacked(nodes);
         return Map.of(
                 Settings.QUERY_HEAD_CHECK_INTERVAL.name(), packed ? "200ms" : "40ms",
                 Settings.CAPTURE_INTERVAL.name(), "500ms",

@@ -68,6 +68,15 @@ public final class JavaOptions {
         return 2L * Runtime.getRuntime().availableProcessors() <= nodes;
     }
 
+    /** Whether they would have a third of a core each or less. */
+    static boolean isPacked(long nodes) {
+        return 3L * Runtime.getRuntime().availableProcessors() <= nodes;
+    }
+
+    static boolean isPacked(ClusterConfig config, NodeSpec node) {
+        return isPacked(neighbours(config, node).count());
+    }
+
     private static Needs needs(Role role) {
         return switch (role) {
             case STORE ->

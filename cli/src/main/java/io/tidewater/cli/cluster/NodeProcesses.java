@@ -23,10 +23,14 @@ import java.util.stream.Stream;
 
 /** The processes of a local cluster. Each is known by its command line, which no reused process id can mimic. */
 final class NodeProcesses {
+    static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+    private static final String CLASS_PATH = System.getProperty("java.class.path");
     private static final Duration GRACE = Duration.ofSeconds(15);
 
     private final Path configFile;
     private final Path logs;
+    private final ClassArchive classes;
     private final Function<NodeSpec, List<String>> launcher;
     private final Map<String, ProcessHandle> lastSeen = new ConcurrentHashMap<>();
 
@@ -34,6 +38,7 @@ final class NodeProcesses {
         this.launcher = launcher;
         this.configFile = configFile;
         this.logs = logs;
+        this.classes = new ClassArchive(configFile.resolveSibling("classes"), CLASS_PATH);
     }
 
     /** The running nodes, by name. */
@@ -64,8 +69,11 @@ final class NodeProcesses {
         // Its own session keeps a node alive when the terminal that ran `up` is closed or interrupted.
         List<String> command = new ArrayList<>(List.of("setsid"));
         command.addAll(launcher.apply(node));
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(JAVA);
         command.addAll(JavaOptions.of(config, node));
+        if (JavaOptions.isPacked(config, node)) {
+            command.addAll(classes.javaOptions(node));
+        }
         command.addAll(List.of(
                 "-Dlogback.configurationFile=logback-file.xml",
                 "-Dtidewater.log_file=" + logs.resolve(node.name() + ".log"),
@@ -82,7 +90,7 @@ final class NodeProcesses {
                 .redirectErrorStream(true)
                 .redirectOutput(output(node).toFile());
         // On the command line it would push the node's name past what the system reports of it.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", CLASS_PATH);
         // Fewer arenas keep freed native memory from piling up.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "8");
         try {
@@ -91,6 +99,11 @@ final class NodeProcesses {
         } catch (IOException e) {
             throw new UserError("Cannot start %s: %s".formatted(node.name(), e.getMessage()), e);
         }
+    }
+
+    /** Call it once the nodes serve, when they have loaded what they need to start. */
+    void prepareRestarts() {
+        classes.complete();
     }
 
     /** Why a node that was just launched is gone. */

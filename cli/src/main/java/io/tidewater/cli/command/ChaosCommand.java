@@ -207,6 +207,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 "Seed %d. Starting %d nodes in %s.%n",
                 seed, cluster.config().nodes().size(), cluster.dir());
         cluster.up();
+        cluster.prepareRestarts();
         try (var recorder = new Recorder(historyFile())) {
             Exercise exercise = Exercise.start(ChaosCluster.endpoints(cluster.config()), recorder, load(), true);
             long begun = System.nanoTime();
@@ -218,7 +219,7 @@ public final class ChaosCommand implements Callable<Integer> {
         boolean passed = Report.print(History.read(historyFile()), System.out);
         if (passed) {
             testbed.volumes().ifPresent(volumes -> cluster.config().nodes().forEach(volumes::unmount));
-            for (Path disks : List.of(scratch, cluster.dir().resolve("data"))) {
+            for (Path disks : List.of(scratch, cluster.dir().resolve("data"), cluster.dir().resolve("classes"))) {
                 if (Files.exists(disks)) {
                     MoreFiles.deleteRecursively(disks);
                 }

@@ -21,6 +21,7 @@ public final class UpCommand implements Runnable {
     public void run() {
         LocalCluster cluster = LocalCluster.prepare(folder.dir, shape.plan());
         cluster.up();
+        cluster.prepareRestarts();
         if (PostgresMirror.isUsedBy(cluster.config())) {
             PostgresMirror.awaitFirstCopy(cluster);
         }
