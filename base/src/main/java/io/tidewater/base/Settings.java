@@ -156,7 +156,7 @@ public final class Settings {
             "cluster.election_timeout",
             "500ms",
             "Silence after which source or store nodes replace their leader. Longer suits slow machines and networks."
- + " Clients give a built-in store node four times this to answer, and 2 s at least.");
+                    + " Clients give a built-in store node four times this to answer, and 2 s at least.");
     public static final Setting<String> STORE_URL =
             text("store.url", "s3://tidewater", "The bucket, and the prefix in it, that holds the mirror.");
     public static final Setting<String> STORE_ENDPOINT = text(

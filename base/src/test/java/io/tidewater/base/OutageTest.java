@@ -51,6 +51,8 @@ class OutageTest {
     }
 
     private long admittedEachMilli(long from, long to) {
-        return LongStream.range(from, to).filter(at -> outage.admits(at * MILLI)).count();
+        return LongStream.range(from, to)
+                .filter(at -> outage.admits(at * MILLI))
+                .count();
     }
 }

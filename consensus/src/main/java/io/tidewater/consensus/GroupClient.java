@@ -1,9 +1,9 @@
 package io.tidewater.consensus;
 
 import com.google.common.collect.Comparators;
-import io.tidewater.base.Outage;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Outage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -99,7 +99,8 @@ public final class GroupClient implements AutoCloseable {
     private void searchForLeader(List<NodeSpec> among) {
         long last = searchedAt.get();
         long now = System.nanoTime();
-        if (now - last >= Comparators.max(searchEvery, outage.pause()).toNanos() && searchedAt.compareAndSet(last, now)) {
+        if (now - last >= Comparators.max(searchEvery, outage.pause()).toNanos()
+                && searchedAt.compareAndSet(last, now)) {
             for (NodeSpec member : among) {
                 var _ = channels.status(member).thenAccept(status -> learn(member, status));
             }

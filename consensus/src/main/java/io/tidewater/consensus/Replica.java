@@ -64,7 +64,9 @@ public final class Replica implements AutoCloseable {
             throw e;
         }
         replica.every(Duration.ofMillis(20), replica::supervise);
-        replica.every(config.group().electionTimeout().dividedBy(10), () -> replica.current().ifPresent(RatisRun::seekAdmission));
+        replica.every(
+                config.group().electionTimeout().dividedBy(10),
+                () -> replica.current().ifPresent(RatisRun::seekAdmission));
         replica.every(Duration.ofMillis(40), replica::compactLog);
         if (!config.others().isEmpty()) {
             replica.every(Succession.STEP, () -> replica.current().ifPresent(RatisRun::seekSuccessor));

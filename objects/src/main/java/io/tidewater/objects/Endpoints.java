@@ -1,12 +1,12 @@
 package io.tidewater.objects;
 
-import java.util.Objects;
-import io.tidewater.base.Outage;
 import com.google.common.base.Suppliers;
+import io.tidewater.base.Outage;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;

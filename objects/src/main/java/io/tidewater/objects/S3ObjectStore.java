@@ -2,10 +2,9 @@ package io.tidewater.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Comparators;
-import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import com.google.common.io.ByteStreams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
@@ -17,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -68,7 +68,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     /** @param trust null for the authorities that the JVM trusts */
-    private S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust, Duration silence) {
+    private S3ObjectStore(
+            S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust, Duration silence) {
         this.location = location;
         this.endpoints = new Endpoints(location, credentials, trust, silence);
     }
@@ -85,7 +86,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         TrustManager trust = builtIn && ClusterTls.isRequired(config)
                 ? ClusterTls.forClient(config).trustManager()
                 : null;
-        // Nodes that are given longer to hear from their leader are slow, and a request sent again would slow them more.
+        // Nodes that are given longer to hear from their leader are slow, and a request sent again would slow them
+        // more.
         Duration silence = Comparators.max(
                 Endpoints.USUAL_SILENCE,
                 builtIn ? config.get(Settings.ELECTION_TIMEOUT).multipliedBy(4) : Duration.ZERO);

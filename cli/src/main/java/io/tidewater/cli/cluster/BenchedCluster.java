@@ -107,7 +107,11 @@ public final class BenchedCluster implements Cluster {
     /** Stops the nodes at once and deletes the cluster's own files. */
     public void destroy() {
         cluster.killAll();
-        Stream.of(cluster.dir().resolve("data"), cluster.dir().resolve("logs"), cluster.dir().resolve("classes"), cluster.configFile())
+        Stream.of(
+                        cluster.dir().resolve("data"),
+                        cluster.dir().resolve("logs"),
+                        cluster.dir().resolve("classes"),
+                        cluster.configFile())
                 .filter(Files::exists)
                 .forEach(BenchedCluster::delete);
     }

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 
 /** The processes of a local cluster. Each is known by its command line, which no reused process id can mimic. */
 final class NodeProcesses {
-    static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
     private static final String CLASS_PATH = System.getProperty("java.class.path");
     private static final Duration GRACE = Duration.ofSeconds(15);

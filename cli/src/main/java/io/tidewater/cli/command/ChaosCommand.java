@@ -219,7 +219,8 @@ public final class ChaosCommand implements Callable<Integer> {
         boolean passed = Report.print(History.read(historyFile()), System.out);
         if (passed) {
             testbed.volumes().ifPresent(volumes -> cluster.config().nodes().forEach(volumes::unmount));
-            for (Path disks : List.of(scratch, cluster.dir().resolve("data"), cluster.dir().resolve("classes"))) {
+            for (Path disks : List.of(
+                    scratch, cluster.dir().resolve("data"), cluster.dir().resolve("classes"))) {
                 if (Files.exists(disks)) {
                     MoreFiles.deleteRecursively(disks);
                 }
