@@ -3,6 +3,8 @@ package io.tidewater.chaos.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.ByteSource;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.chaos.history.Digest;
 import io.tidewater.chaos.history.Event.Answer;
@@ -15,6 +17,7 @@ import io.tidewater.chaos.history.Recorder;
 import io.tidewater.chaos.history.Table;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,17 +77,25 @@ final class IcebergReader implements AutoCloseable {
         options.setProperty("jdbc_stream_results", "true");
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:", options)) {
             String prefix = catalog.connect();
+            // All is fetched first, since hashing a long feed can outlast tables.retention.
+            List<Fetched> fetched = new ArrayList<>();
             for (Table table : tables) {
                 var iceberg = catalog.load(prefix, table.sqlName());
                 positions.add(summary(iceberg, "tidewater.position"));
-                answers.add(new Answer(Probe.of(table, Kind.COLUMNS), scan(duckdb, iceberg, "*", Probes::columnsHash)));
+                fetched.add(fetch(Probe.of(table, Kind.COLUMNS), iceberg));
             }
             for (Table table : feeds) {
                 var iceberg = catalog.load(prefix, table.sqlName() + "$changes");
                 positions.add(summary(iceberg, "tidewater.position"));
+                fetched.add(
+                        fetch(new Probe(table, Kind.FEED, summary(iceberg, "tidewater.oldest_position") - 1), iceberg));
+            }
+            for (Fetched table : fetched) {
                 answers.add(new Answer(
-                        new Probe(table, Kind.FEED, summary(iceberg, "tidewater.oldest_position") - 1),
-                        scan(duckdb, iceberg, Digest.CHANGE_SQL, row -> row.getLong(1))));
+                        table.probe,
+                        table.probe.readsFeed()
+                                ? scan(duckdb, table, Digest.CHANGE_SQL, row -> row.getLong(1))
+                                : scan(duckdb, table, "*", Probes::columnsHash)));
             }
         } catch (IOException | SQLException | RuntimeException e) {
             String code = Throwables.getRootCause(e) instanceof CatalogClient.Failure failure ? failure.code : "XX000";
@@ -111,20 +122,41 @@ final class IcebergReader implements AutoCloseable {
         long of(ResultSet row) throws SQLException;
     }
 
-    private static Digest scan(Connection duckdb, org.apache.iceberg.Table table, String select, RowHash hash)
+    private record Fetched(Probe probe, Schema schema, List<FetchedFile> files) {}
+
+    private record FetchedFile(ByteSource bytes, PositionDeleteIndex deleted) {}
+
+    private static Fetched fetch(Probe probe, org.apache.iceberg.Table table) throws IOException {
+        try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+            return new Fetched(
+                    probe,
+                    table.schema(),
+                    ImmutableList.copyOf(tasks).parallelStream()
+                            .map(task -> fetch(table.io(), task))
+                            .toList());
+        }
+    }
+
+    private static FetchedFile fetch(FileIO io, FileScanTask task) {
+        try {
+            return new FetchedFile(ByteSource.wrap(bytes(io, task.file().location())), deletedRows(io, task.deletes()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Digest scan(Connection duckdb, Fetched table, String select, RowHash hash)
             throws IOException, SQLException {
         Digest digest = Digest.EMPTY;
         Path copy = Files.createTempFile("chaos-", ".parquet");
-        try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles();
-                Statement statement = duckdb.createStatement()) {
+        try (Statement statement = duckdb.createStatement()) {
             statement.execute("SET enable_external_file_cache = false"); // One name serves all files.
-            for (FileScanTask task : tasks) {
-                Files.write(copy, bytes(table.io(), task.file().location()));
-                PositionDeleteIndex deleted = deletedRows(table.io(), task.deletes());
+            for (FetchedFile file : table.files) {
+                Files.write(copy, file.bytes.read());
                 try (ResultSet rows = statement.executeQuery("SELECT %s FROM read_parquet('%s', schema = MAP {%s})"
-                        .formatted(select, copy.toString().replace("'", "''"), fields(table.schema())))) {
+                        .formatted(select, copy.toString().replace("'", "''"), fields(table.schema)))) {
                     for (long row = 0; rows.next(); row++) {
-                        digest = deleted.isDeleted(row) ? digest : digest.with(hash.of(rows));
+                        digest = file.deleted.isDeleted(row) ? digest : digest.with(hash.of(rows));
                     }
                 }
             }
