@@ -68,10 +68,12 @@ through the S3 client, and about as many were the other two store nodes refusing
 | Share of a core for each query node, late in the outage | 16 to 29% | 7 to 13% | 6 to 12% |
 | Seconds that `up` took beforehand | 35 | | 57 |
 
-Pacing alone is within the noise of the end result. The archive's price is its dump: 24 s beside the new cluster, and 13.5 s on free cores
+Pacing alone gains too little in the end to tell from noise. The archive's price is its dump: 24 s beside the new cluster, and 13.5 s on free cores
 once Bouncy Castle's signed jar was left out, as it now is. Leaving out lambdas would save 3 s more.
 
-With these changes the test's command passed its first run here, with two store nodes killed.
+At `d4c7c89`, `up` took 44 s and the same fault 12.6 s. The test passed all three of its runs on these two cores. We have the times of two:
+both killed two store nodes, though only for 3 s, and the rounds took 48 and 51 s, and 20 and 55 s. In the first, capture was back 7 s after
+healing, and the rest was a wiped source node's start and catch-up, which these changes did not visibly shorten.
 
 ### Still open: slower cores
 
