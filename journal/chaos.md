@@ -93,4 +93,4 @@ and tell the operator to restore it. No run showed this. The quorum is now asked
 `ChaosIT` failed `fresh` and `progress` on 2 busy cores, where a restarted node took over 70 s to serve. It was first cut down to five
 nodes, which hid the fault and left CI with no chaos on replicated groups. The test is back as it was, and the system changed: ten
 JVMs were spending both cores in the optimising compiler, so nodes with less than a core each now use the first compiler alone. That was not
-enough: [the test still failed there](final-check.md). [Later changes](two-cores.md) made it pass most runs.
+enough: [the test still failed there](final-check.md#what-failed-then). [Later changes](two-cores.md) made it pass most runs.

@@ -1,9 +1,104 @@
 # An independent check of the promises
 
-The claims below were listed afresh from the promises and the user documents, without reading the mirror's code, and then held against [the checker](chaos.md):
-would a recorded history show a breach?
+Before each release, someone who wrote none of the code lists the claims afresh from the promises and the user documents, and holds them against [the checker](chaos.md):
+would a recorded history show a breach? This page has 0.2.0 first, and then [0.1.0](#the-check-of-010).
 
 ## The claims
+
+Those [listed for 0.1.0](#its-claims) still stand, with their checks. These had none, or too weak a one.
+
+| claim | check | before this review |
+|---|---|---|
+| A filter, join or limit gives the rows of the read's position. | `prefix` | There was one filter, though scans now apply filters in the engine's place. Reads now also ask for a list of keys, a range with a negation and a null test, a join with the ledger, and the first 12 keys. |
+| With one node of each role out, the cluster keeps working. | `serving` | Any stall passed if `status` explained it. Now neither commits nor `live` may stand still for 20 s in such a round. About one fault in twenty lasts long enough to show that. |
+| An Iceberg client gets the position that was applied when it connected. | `monotonic` | Iceberg reads were compared only with each other. |
+| A `WHERE` means what it means in PostgreSQL. | A script, not kept | 11,879 generated conditions on 15 types agreed with PostgreSQL 15, with NaN, `-0`, infinities, added and widened columns, pending rows and parameters. Another 118 got an error where it answered. The two common kinds are now in [the manual](../docs/querying.md#what-is-refused). |
+
+## Runs
+
+All ran on AMD EPYC virtual machines, and no run had a wrong answer, a lost commit or a repeated one. The first build was `99303c3`. Later ones were that build with the changed files compiled in.
+Runs on one machine had 8 cores, `--isolate` and all kinds of fault unless the row says otherwise, and lasted 7 to 14 minutes.
+
+| build | cluster | seed | faults | commits | result |
+|---|---|---|---|---|---|
+| `99303c3` | One machine, once with 5 store nodes | 211, 212, 213 | 162 | 185,912 | All three failed `fresh`. |
+| | Faults of the source; of the store; clocks, pauses and partitions | 214, 215, 217 | 334 | 249,017 | Passed. |
+| | PostgreSQL 18 into MinIO | 222, 223 | 189 | 250,218 | Passed. |
+| | PostgreSQL 15 into MinIO | 221 | 44 | 38,283 | Failed `progress`, through the tool's fault. |
+| | Ten 4-core machines with TLS, for 19 minutes | 203 | 25 power losses, 13 partitions, 7 pauses, 3 machines replaced | 175,354 | Failed `progress` in its last Iceberg read alone. `verify` passed. |
+| With fixes | The failed seeds again | 211, 212, 213, 221 | 347 | 298,336 | Passed. |
+| | Only faults that take one node out | 216 | 75, with 32 rounds for `serving` | 74,619 | Passed, at the third run: the tool spoiled two. |
+| | One machine; 243 was PostgreSQL 18 into MinIO | 241, 242, 243, 251, 252 | 343 | 311,115 | Passed. |
+| | Ten machines, for 9 minutes | 204 | 15 power losses, 9 partitions, 4 pauses | 86,468 | Passed, and so did `verify`. |
+| `66a2183` | One machine; 264 and 265 were PostgreSQL 15 and 18 into MinIO | 261 to 265 | 248 | 287,815 | Passed. |
+
+Seed 203 also had a power loss of all nodes, damage in every object of one store node, a slow disk, a lossy network, and `pause apply` while both apply nodes lost power.
+
+Kestrel ran for 8 minutes at 9,000 commits/s on ten machines, through 8 power losses, 3 of them with an empty disk after, 3 partitions and 2 pauses. All 600 sampled answers and `verify` were right.
+When two source nodes lost power for 6 s, writes stopped for 15 s, and the writers had not caught up 70 s later. A few dashboards waited 2 minutes when a query node lost power, probably on their 60 s time-out.
+
+### Upgrades from 0.1.0
+
+| mirror | result |
+|---|---|
+| 30M rows in 9 GB of folders, killed with 1.6M changes and a new column pending and a large transaction open | `live`, `applied` and a feed gave the same sums before and after, and `verify` passed, at `99303c3` and at `66a2183`. |
+| The same size, restarted node by node under `chaos --config` | All checks but `read_errors` passed: the old catalog gave one HTTP 500 as it stopped. |
+| pgbench's 10M rows from PostgreSQL 15 into MinIO, killed under traffic | No new copy, all 164,499 transactions in the feed, and `verify` passed. |
+
+### Twenty minutes behind
+
+`tidewater bench backlog` at `99303c3`, with 200 analysts, once each. The source (`dense`), apply and four query nodes had 8-core machines, the last shared with the load generator. Six store nodes had 4 cores. Query heaps were 10 GB.
+
+| traffic | rows pending | dashboard p99: none pending, at the deepest, catching up | a query node's memory | cold start | catch-up |
+|---|---|---|---|---|---|
+| 19,000 commits/s offered | 743M | 144, 94, 166 ms | 11.2 GB | 22 s | 30 s |
+| 15,000 commits/s | 559M | 104, 96, 178 ms | 11.3 GB | 5.3 s | 16 s |
+| 11,000 commits/s, 90% amendments | 387M | 98, 93, 214 ms | 11.1 GB | 5.9 s | 22 s |
+
+No query failed, and the sampled answers and `verify` were right in all three. Memory was flat from the first quarter on, and the status showed `live` about a second behind. The slowest query took 1.7 s, when a query node was killed for the cold start.
+
+The source was the limit. In the first run it held about 12,000 commits/s, so the writers fell over 12 minutes behind and the two panels about the last 10 and 60 s found nothing. Asked by hand for the newest rows at 715M pending, those
+took 41 to 186 ms. In the second run the writers were up to 17 s behind, which thinned one panel. With amendments the source did not hold 19,000 either, so we started that run again at 11,000.
+A sum over all line items at 720M pending had not finished after 60 s. The true peak rate was not reached.
+
+## What failed
+
+| symptom | cause | fix |
+|---|---|---|
+| **`live` was stale 30 s after a restart of all nodes,** on 8 cores. | Ten nodes there had gone back to the optimising compiler. Such a restart took 21 to 28 s, and 11 to 13 s in 0.1.0. | `dd71254` restores the old rule: 10 to 13 s. |
+| A query node called its disk full for 108 s after it had room (seed 221, second run). | Only a read that wrote to the cache cleared the problem. | `af0e144` tries the disk. It is rare: 25 full disks in a row did not show it. |
+| The catalog answered 500 while its node stopped: 3 times in 24 stops. | Iceberg's own threads end first. | `2e75344` answers 503. There was no 500 in 20 stops. |
+| Seed 221 stuck on a full disk, and seed 216 ended at a busy mount. | The tool: a power loss brought back the file that had filled the disk, and it unmounted too soon after a kill. | `7fe32db` |
+| The last Iceberg read got 410 (seeds 203 and 216). | The tool: reading every feed took 35 to 52 s, with `tables.retention` at 20 s. | `66a2183` fetches all files first. |
+
+**Not fixed: `ChaosIT`'s command on machines with two cores.** It failed `fresh` on four of four at `99303c3`, and on two of two without the new reads. At `66a2183` it failed on two of four, after [more work](two-cores.md).
+It passed once on three cores, and twice on two with one store and one source node. Twenty faults passed on four cores.
+
+## Changes to tests
+
+| change | finding |
+|---|---|
+| `PostgresIT` sets `tidewater.preparing` before it tampers with the publication. | As strict: `verify` must still find the difference, and the new guard has a test of its own. |
+| Its new Kestrel test moved to `bench adhoc`, to judge no times. | Looser than meant, since that scenario has no gates. It now demands that no query or commit fails. |
+| `max_staleness` lost its excuse for wrong clocks. Types must have their own names. | Stricter. |
+| `SuccessionTest` runs alone. | The same assertions. Ratis's hooks are global. |
+| `ChaosIT` on two cores | Its seed, load and limits are unchanged, and it also reads through Iceberg. |
+| The drain's clock starts when the store has a leader. | Stricter: that is earlier than before. |
+| The row that is too large has 3 values of 60 MB, and had 9. | As strict: a smaller row must be refused. |
+| A member whose snapshot is newer than its log may lead from it. | Both refusals are still demanded: without `--accept-data-loss`, and for a state that cannot do without its log. |
+| New dialect tests allow 10⁻¹² on float statistics of over 1,000 rows, skip some type modifiers, and need 80% of `analysts.sql` answered. | The manual states the first two. The 80% is for refusals only; no answer may differ, and the ordinary queries still need 95%. |
+
+## Not checked
+
+- `source.max_pending_rows`, and the rollback of an open transaction that holds the log. `BoundsTest` covers the source's bounds without faults.
+- Dropping or renaming a table, widening a type, and keys or values other than `bigint` and `bytea`, on the real cluster under faults. The simulation has these.
+- `--accept-data-loss`, adding or draining a store node, users' grants, and PostgreSQL's failovers, guard and first copy, during a recorded history.
+- `serving` under partitions, and on separate machines, where the history does not know the faults.
+- Faults near the peak, runs with faults longer than 20 minutes, and Amazon S3.
+
+## The check of 0.1.0
+
+### Its claims
 
 | claim | check | before this review |
 |---|---|---|
@@ -19,7 +114,7 @@ would a recorded history show a breach?
 | At `source.max_backlog` writes are refused, and nothing is dropped. | `bounded` | Held. |
 | The store is linearizable, and returns no wrong bytes. | `linearizable` | Held. |
 
-## Runs
+### Its runs
 
 All ran commit 2d3aa74 for about 13 minutes, once each, on AMD EPYC virtual machines. Each had 3 store, 3 source, 2 apply and 2 query nodes, and the store's injected faults on.
 
@@ -34,7 +129,7 @@ Only seed 101 drew `store_outage`, so only there did `bounded` test refusals: 1,
 
 The simulation, made stricter as below, passed seeds 0 to 19,999 on a draft of cddfffa.
 
-## What failed
+### What failed then
 
 **`max_staleness` let old data through after a clock had been ahead.** It happened in two rehearsals: seed 9004 on one machine, and seed 9005 on ten, where the source's clocks were 5 minutes ahead for 2 s.
 Commit times never ran backward, so all later commits carried that future time until it came. Staleness is measured from them, so it was negative. With the limit at 4 s, reads came back over 12 s stale.
@@ -43,7 +138,7 @@ Since ed0b265, commit times follow a clock that steps back by more than a second
 What remains is that the setting compares two clocks. While a query node's was 5 minutes behind, it answered with data 6 s old. The documents now say so, and the check excuses a read if a clock was wrong
 between its newest commit and its end. The history of seed 9004 still fails with that excuse, on 20 reads of the first 55.
 
-**Ten nodes on two cores did not recover in time. This is not fixed.** At 2d3aa74, under `taskset -c 0,1`:
+**Ten nodes on two cores did not recover in time. It was not fixed then.** At 2d3aa74, under `taskset -c 0,1`:
 
 ```sh
 ./tidewater chaos --seed 1 --faults 5 --fault kill,pause,empty_disk,old_disk --rate 30 --giant-rows 20k
@@ -54,7 +149,7 @@ While a wiped store node fetched its copies, calls within the store's group time
 The likely cause is the lack of processor time, to which the new long reads add an unmeasured share. `explained` failed only because `status` is not sampled during the last reads.
 Meanwhile `status` called copies that had not been fetched yet "damaged". With one store, one source and one apply node, the same command passes on two cores, in 136 s.
 
-## Changes to tests
+### Changes to its tests
 
 Their authors had changed these tests.
 
@@ -77,7 +172,7 @@ With the delay put back to 20 ms and the deadline lifted, these were the longest
 
 All seven were target tables, on hosts without threads and with no key cache. They wrote 76 to 192 versions meanwhile, and finished. A real node has threads.
 
-## Not checked
+### Not checked then
 
 - `source.max_pending_rows`, and the rollback of an open transaction that holds the log. `BoundsTest` covers the source's bounds without faults.
 - `pause apply`, dropping or renaming a table, widening a type, and keys or values other than `bigint` and `bytea`. The simulation has these; the real cluster under faults does not.

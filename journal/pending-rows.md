@@ -50,7 +50,7 @@ Each alternative below is a one-line change, run beside the unchanged code and w
 | No equality indexes | 2.2 | 2.0 | Within the noise. We expected far more: a scan of a packed column is cheap, and the time goes to gathering the surviving rows, one cache miss each. |
 
 With 109M rows pending and a heap of 1 GB, a cold node gave its first answer 5.3 s after it started. Its cache stayed at its bound of 410 MB, and it summed all line items in 7.4 s.
-We did not reach 735M rows. Beyond the caches, a node holds a description of each file, and of each batch that is not compacted yet. That part grows for as long as every apply node is down, so at 15% of the heap
+[A later run](final-check.md#twenty-minutes-behind) reached 743M rows, on several machines. Beyond the caches, a node holds a description of each file, and of each batch that is not compacted yet. That part grows for as long as every apply node is down, so at 15% of the heap
 the node stops following the metalog and says why. It cannot serve an older position instead, since no read may move backward. Reading the descriptions back from the store for each query would keep it answering, at 14,400 requests for each hour of outage.
 
 Random UUID keys were the worst variant, through the join of 50,000 shipments to their invoices, which no statistics can prune. Three changes were made for it: reading the newest files first and stopping once every key is found;
