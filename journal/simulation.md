@@ -46,4 +46,4 @@ Reasoning about its check of retention found a third. An entry is stamped before
 
 Three failures were the simulation's own. Its traffic reused keys of a type that a rolled-back transaction had widened. Its last check demanded whole answers from nodes with a tiny cache and half a second of retention,
 which rightly fail; it now asks those for their position, and the other nodes and a new one for the rows. And a host without threads sends one by one what a node sends 48 at a time, which made 2 of 600 seeds miss the 30 s for catching up.
-The store's delay now drops for such hosts if they also have no key cache, and only while the target tables catch up ([the measurement](final-check.md#changes-to-tests)).
+The store's delay now drops for such hosts if they also have no key cache, and only while the target tables catch up ([the measurement](final-check.md#changes-to-its-tests)).
