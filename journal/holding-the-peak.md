@@ -1,7 +1,7 @@
 # Holding the peak on one machine
 
-The mirror met its own targets at [the baseline](baseline.md). What kept the main job from counting was the commit gate, and two of its
-three causes were outside the source. All runs are on 32-core AMD EPYC virtual machines.
+The mirror met its own targets at [the baseline](baseline.md). What kept the main job from counting was the commit gate, and most of its
+causes were outside the source. All runs are on 32-core AMD EPYC virtual machines.
 
 ## The load generator
 
@@ -27,4 +27,63 @@ that had never been synced. This kernel keeps dirty pages for ten minutes, until
 behind. Each cached block is now synced as it is written. No run of two minutes could have shown this.
 
 The third run (`6c99b78`) had no such stall. Its longest gap between commits was 244 ms and its commit p99 139 ms, which still misses the gate of 100 ms.
-What is left has not been profiled. The disk takes about 200 MB/s throughout, about half of it from the source.
+The disk takes about 200 MB/s throughout, about half of it from the source.
+
+## Large files, synced at their end
+
+The source's slow syncs came every ten seconds, when the three store nodes each took apply's files. We had dismissed that, because one burst had delayed a sync by only 50 ms.
+A probe appended 80 KB and synced every 3 ms, while five processes wrote 500 MB in 20 files, three times:
+
+| how the files were written | the probe's three slowest syncs | time for 500 MB |
+|---|---|---|
+| Synced at the end | 99, 154, 177 ms | 0.17 s |
+| The same in the idle I/O class | 114, 133, 159 ms | 0.18 s |
+| **Synced after each megabyte** | 7, 8, 10 ms | 0.20 s |
+| The same with pauses | 7, 7, 7 ms | 0.66 s |
+
+Priorities do nothing, since a flush waits for whatever the device already holds. The store now syncs every 2 MB (`393797a`). Alternately, with 50M rows and 80 s measured,
+commit p99 was 250, 238 and 131 ms at `94abb5e`, and 559, 112 and 94 ms after. So it helped in the median, and something else was left.
+
+## The generator again
+
+In those runs a second's slowest commits took 200 to 450 ms, while the log's slowest entry took 60. The generator had 1,250 platform threads, and the kernel gives each
+session one share of the processors, however many threads it has. After any hiccup hundreds were ready at once, and some waited a third of a second before they sent.
+On virtual threads, with 8 carriers, its CPU is about the same and it is still open loop and timed from when each commit was due. On a machine with a load of 100 the queue from start-up was gone
+after 18 s instead of 30, and a second's p99 was then at most 133 ms instead of 351. That is one run each. It is a change to the measuring tool, so later commit times are not all the system's gain.
+
+The same sharing gives the source's many threads the lowest weight of all. We lowered the other nodes' weights (apply by 10 steps of nice, query and store by 5) for alternate 20 s of one run.
+The median second's commit p99 was 21 to 26 ms with them and 24 to 32 without, and the worst second's 49 to 66 against 46 to 126. That did not pay for code that writes to `/proc`.
+
+## RocksDB's filters
+
+With a 1 GB heap at the peak, commits fell to 600 a second for 15 s. Two merged files in level 0 had filters and indexes of 12 and 9 MB, the cache had shards of 16 MB,
+and the stall lasted exactly as long as both files did. A throw-away program with filters larger than a shard did not finish in 70 s. With random keys it gave, in µs for each commit:
+
+| filters, and files in level 0 before a merge | reads | flushes and compaction |
+|---|---|---|
+| Whole, 8 | 36 | 33 |
+| **Whole, 16** | 38 | 20 |
+| In parts of 16 KB, 16 (`f98cea3`) | 58 | 21 |
+| In parts of 256 KB, 16 (`6bf3222`) | 51 | 20 |
+
+We first chose parts, because they have no cliff, and guessed that they would cost a quarter of a core. In the main job the source went from 10.1 to 10.4 cores to 11.2 to 11.8, on different machines of one kind.
+Filters are whole again, in shards of 128 MB or more (`6fdcc1b`), and only `dense` storage keeps parts. Smaller blocks, memory-mapped reads and the clock cache gained nothing.
+
+## What is left is the machine
+
+Two full runs with partitioned filters (`99303c3`) missed the gate, with commit p99 of 2,581 and 588 ms, and dashboard p99 of 85 and 86 ms. In the first, commits all but stopped for 3 s.
+In the second we sampled the disk: at 70 to 90 MB/s its flushes took 720 ms of each second, for two seconds, where 370 MB/s at other times took 54. We take that for the host's other tenants.
+Its other slow stretch had a quarter of the cores idle and 2% stolen. Two of the 32 cores ran other work throughout.
+
+The third, with whole filters (`6fdcc1b`) on the other 30 cores, used 8.5 cores in the source instead of 9.9, and missed by more: commit p99 5.1 s. For six seconds the disk took 40 to 190 MB/s,
+with about 20 flushes a second where it usually does 400. Shorter episodes made commits wait up to a second. We cannot see the host, so our own 190 MB/s may be what provokes them: no run that
+wrote as much for less than three minutes had a long one. Half of those bytes are the source's RocksDB, and a third the store's three copies. A disk of the log's own is the thing to try.
+
+Against the baseline, alternately, with `--start-rows 50M --duration 120s`, on a host that kept the machine waiting for 12 to 229 CPU-s a run:
+
+| commit | acknowledged | commit p99 | dashboard p50 | dashboard p99 | store's cores |
+|---|---|---|---|---|---|
+| `7b8dd97` | 90%, no report, 76% | 11.6 s, 29.5 s | 70, 71 ms | 176, 149 ms | 3.3, 3.5 |
+| `c1de81c` | 100%, 92%, 98% | 177 ms, 9.7 s, 2.0 s | 50, 52, 51 ms | 91, 94, 93 ms | 1.7, 2.1, 1.9 |
+
+None of the six passed the gates. The later commit's commit times follow the host's waits: 12, 124 and 60 CPU-s. The baseline's second run failed in `verify`, which outlasted the retention.

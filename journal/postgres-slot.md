@@ -85,10 +85,17 @@ Those three are of version 0.1.0. Later runs, with the scout unless stated:
 | 4.8M | 20 to 35 | 430,000 | 79,000 | 5.5 | 17.1 s and 18.3 s |
 | 3.3M, PostgreSQL 15 | 37 to 75 | 315,000 | 88,000 | 3.6 | 16.5 s and 11.4 s |
 
-There is still no figure from a quiet machine. Six runs there, three of each version, were given 220 s for `scripts/bench-postgres 40`, which was too little: each had drained and verified its mirror, and was stopped before
+Our first try on a quiet machine gave no figure. Six runs, three of each version, were given 220 s for `scripts/bench-postgres 40`, which was too little: each had drained and verified its mirror, and was stopped before
 Debezium's count, on which the printed rates depend.
 
 On PostgreSQL 18 the script flatters the catch-up: its traffic runs through another mirror, which logs a restart point each second. With capture down, or on 15, there is one only every 15 s.
+
+On a quiet machine, `scripts/bench-postgres 20` drained 3.3M rows from PostgreSQL 18, alternately:
+
+| commit | Tidewater, thousand rows/s | Debezium | PostgreSQL's CPU-s for Tidewater | first copy of 2.1M rows, million rows/s |
+|---|---|---|---|---|
+| `94abb5e` | 239, 244, 246 | 52, 49, 56 | 16.8, 15.7, 15.7 | 0.73, 0.77, 0.69 |
+| `6fdcc1b` | 306, 285, 298 | 57, 48, 54 | 14.1, 13.6, 13.3 | 0.99, 0.99, 0.94 |
 
 Debezium is bound by its one source thread, and reached 156,000 rows/s in the design's prototype on a quieter machine, so the ratio may be smaller there.
 

@@ -65,6 +65,6 @@ These are the rates while catching up, at `b9dfe1e` with 5M rows, one run each:
 | The same with 3 nodes | 23,000 | 41%, 39% |
 
 We had guessed that connections were the limit. They are not: the whole machine is short of cores in bursts, and the one thread that applies entries and wakes committers is nearly always running or waiting to.
-What to try next: wake committers from another thread, run query and apply nodes at a lower priority when they share the source's machine, and warm the SQL path at start-up.
+Much of that limit turned out to be [the load generator's](holding-the-peak.md#the-generator-again). Not tried: waking committers from another thread, and warming the SQL path at start-up.
 
 COPY over 10 connections reached 1.8M rows/s at 5.2 µs of CPU a row with the store in memory, against a target of 2M. In the whole cluster, 100M rows took 89 s. A quarter of the CPU is flushing and compacting.
