@@ -79,6 +79,8 @@ The third, with whole filters (`6fdcc1b`) on the other 30 cores, used 8.5 cores 
 with about 20 flushes a second where it usually does 400. Shorter episodes made commits wait up to a second. We cannot see the host, so our own 190 MB/s may be what provokes them: no run that
 wrote as much for less than three minutes had a long one. Half of those bytes are the source's RocksDB, and a third the store's three copies. A disk of the log's own is the thing to try.
 
+At `4d8b926`, with the machine to itself, the full job passed every gate at 20,000 commits/s, with a commit p99 of 28 ms. At 25,000 it missed a fourth time, with 892 ms, and the disk again had slow spells.
+
 Against the baseline, alternately, with `--start-rows 50M --duration 120s`, on a host that kept the machine waiting for 12 to 229 CPU-s a run:
 
 | commit | acknowledged | commit p99 | dashboard p50 | dashboard p99 | store's cores |
