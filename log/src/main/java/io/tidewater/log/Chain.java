@@ -18,7 +18,8 @@ import java.util.stream.LongStream;
  * A log of numbered objects, each created only if absent. Any thread may use it.
  *
  * <p>Cleanup deletes old slots, after which a stale writer can create one again. So whatever is learnt about a slot,
- * present or absent, counts only once a <em>later</em> look at the floor shows that the slot is not below it.
+ * present or absent, counts only once a <em>later</em> look at the floor shows that the slot is not below it, or
+ * if a {@link Pin} covers it.
  */
 public final class Chain {
     private static final int PAGE = 1000;
@@ -29,6 +30,7 @@ public final class Chain {
     private final String name;
     private final UUID mirror;
     private final Floor floor;
+    private final Pins pins;
 
     public Chain(ObjectStore store, Environment environment, String name, UUID mirror) {
         this.store = store;
@@ -36,6 +38,7 @@ public final class Chain {
         this.name = name;
         this.mirror = mirror;
         this.floor = new Floor(store, environment, name);
+        this.pins = new Pins(store, environment, name);
     }
 
     /** One GET, which counts only after {@link #checkRetained}. */
@@ -134,19 +137,29 @@ public final class Chain {
         floor.raise(slot);
     }
 
-    /** Deletes up to a thousand slots below the floor, re-created ones included, and returns how many. */
+    /** Deletes the slots below the floor that no reader has pinned, re-created ones included, and returns how many. */
     public int deleteBelowFloor() {
+        // In this order: see Pin.
         long oldest = floor();
-        List<Long> doomed = slotsAfter(0).stream().filter(slot -> slot < oldest).toList();
-        for (List<Long> wave : Lists.partition(doomed, PARALLEL_REQUESTS)) {
-            environment.inParallel(
-                    wave,
-                    slot -> Retries.call(environment, () -> {
-                        store.delete(key(slot));
-                        return slot;
-                    }));
+        Pins.Survey survey = pins.survey();
+        delete(survey.outdated());
+        int deleted = 0;
+        for (List<Long> page = slotsAfter(0); ; page = slotsAfter(page.getLast())) {
+            List<String> doomed = page.stream()
+                    .filter(slot -> slot < oldest && !survey.spared().contains(slot))
+                    .map(this::key)
+                    .toList();
+            delete(doomed);
+            deleted += doomed.size();
+            if (page.size() < PAGE || page.getLast() >= oldest) {
+                return deleted;
+            }
         }
-        return doomed.size();
+    }
+
+    /** It holds nothing until it is moved. */
+    public Pin pin(Pin.Holder holder) {
+        return new Pin(pins, floor, holder);
     }
 
     /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
@@ -169,6 +182,21 @@ public final class Chain {
 
     String name() {
         return name;
+    }
+
+    static String padded(long slot) {
+        return Strings.padStart(Long.toString(slot), 20, '0');
+    }
+
+    private void delete(List<String> keys) {
+        for (List<String> wave : Lists.partition(keys, PARALLEL_REQUESTS)) {
+            environment.inParallel(
+                    wave,
+                    key -> Retries.call(environment, () -> {
+                        store.delete(key);
+                        return key;
+                    }));
+        }
     }
 
     /** Doubles and then halves its stride, so that a chain left uncleaned for weeks takes a few listings. */
@@ -213,6 +241,6 @@ public final class Chain {
     }
 
     private String key(long slot) {
-        return name + "/" + Strings.padStart(Long.toString(slot), 20, '0');
+        return name + "/" + padded(slot);
     }
 }

@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.StoreException;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChainTest {
     private static final byte[] PAYLOAD = {7};
+    private static final Pin.Holder READER = new Pin.Holder("reader", 4);
     private final Environment environment = new SeededEnvironment(1);
     private final UUID mirror = environment.newId();
     private final MemoryStore store = new MemoryStore();
@@ -98,6 +102,70 @@ class ChainTest {
                 },
                 Fault.NONE);
         assertThatThrownBy(() -> troubled.readAfter(seen, 10)).isInstanceOf(BelowFloorException.class);
+    }
+
+    @Test
+    void cleanupSparesOnlyTheLatestPinOfEachReader() {
+        ChainWriter writer = takeOver(healthy, 1);
+        Pin pin = troubled.pin(READER);
+        pin.moveTo(2);
+        append(writer, 3);
+        pin.moveTo(5);
+        troubled.pin(new Pin.Holder("reader-2", 1)).moveTo(3);
+        append(writer, 2500);
+        cleanBelow(2400);
+
+        assertThat(LongStream.range(1, 2400).filter(slot -> healthy.peek(slot).isPresent()))
+                .containsExactly(3L, 5L, 6L, 7L, 8L);
+        assertThat(store.keys()).filteredOn(key -> key.startsWith("pins/")).hasSize(2);
+        assertThat(List.of(pin.covers(5, 8), pin.covers(4, 8), pin.covers(5, 9)))
+                .containsExactly(true, false, false);
+    }
+
+    @Test
+    void aPinThatLandsAfterCleanupHasListedCoversNothing() {
+        ChainWriter writer = takeOver(healthy, 1);
+        faulty.once(
+                Verb.CREATE,
+                "pins/",
+                () -> {
+                    append(writer, 4);
+                    cleanBelow(4);
+                },
+                Fault.NONE);
+        Pin pin = troubled.pin(READER);
+        pin.moveTo(2);
+        assertThat(pin.covers(2, 2)).isFalse();
+    }
+
+    @Test
+    void cleanupThatStallsBeforeReadingTheFloorSeesAPinMadeMeanwhile() {
+        ChainWriter writer = takeOver(healthy, 1);
+        Pin pin = healthy.pin(READER);
+        faulty.once(
+                Verb.GET,
+                "floors/",
+                () -> {
+                    pin.moveTo(2);
+                    append(writer, 4);
+                    healthy.raiseFloor(4);
+                },
+                Fault.NONE);
+        assertThat(troubled.deleteBelowFloor()).isEqualTo(1);
+        assertThat(pin.covers(2, 3)).isTrue();
+        assertThat(healthy.peek(2)).isPresent();
+    }
+
+    @Test
+    void anOldPinIsGivenUpBeforeItsSuccessorCanLand() {
+        ChainWriter writer = takeOver(healthy, 1);
+        Pin pin = troubled.pin(READER);
+        pin.moveTo(2);
+        append(writer, 2);
+        faulty.follow((verb, _) -> verb == Verb.CREATE ? Fault.LATE : Fault.NONE);
+        assertThatThrownBy(() -> pin.moveTo(4)).isInstanceOf(StoreException.class);
+        assertThat(List.of(pin.covers(3, 3), pin.covers(4, 5), pin.covers(6, 6)))
+                .containsExactly(false, true, false);
     }
 
     @Test

@@ -11,7 +11,6 @@ import io.tidewater.log.BelowFloorException;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.query.snapshot.Database;
-import io.tidewater.query.snapshot.FollowerOptions;
 import io.tidewater.query.snapshot.Mirror;
 import io.tidewater.query.snapshot.MirrorFollower;
 import io.tidewater.simulation.check.Analysts;
@@ -147,8 +146,7 @@ final class Cluster {
     }
 
     private void runQuery(Host host, ObjectStore store) {
-        MirrorFollower follower = new MirrorFollower(
-                host, store, Plan.MIRROR, FollowerOptions.inMemory(plan.queryCacheBytes(), plan.tablesRetention()));
+        MirrorFollower follower = new MirrorFollower(host, store, Plan.MIRROR, plan.query(host.name()));
         reports.put(host.name(), follower::report);
         mirrors.put(host.name(), follower);
         host.loop(() -> {

@@ -3,6 +3,8 @@ package io.tidewater.simulation;
 import io.tidewater.apply.ApplyOptions;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.capture.CaptureOptions;
+import io.tidewater.log.Pin;
+import io.tidewater.query.snapshot.FollowerOptions;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -12,6 +14,7 @@ import java.util.random.RandomGenerator;
  *
  * @param threaded whether tasks that the nodes hand to executors run as actors of their own
  * @param meanGap between the faults that strike whole processes
+ * @param pinnedSlots by each query node. With none it stands for one that may not write.
  */
 record Plan(
         Duration interval,
@@ -24,7 +27,8 @@ record Plan(
         double faultShare,
         double stallShare,
         Duration meanGap,
-        Duration traffic) {
+        Duration traffic,
+        int pinnedSlots) {
     static final UUID MIRROR = new UUID(1, 1);
     static final int TINY_CACHE_BYTES = 50_000;
     /** Long enough for a takeover and the cleanup after it. */
@@ -59,11 +63,17 @@ record Plan(
                 pick(random, 0, 2, 10, 25) / 100.0,
                 pick(random, 0, 2, 10) / 1000.0,
                 Duration.ofSeconds(pick(random, 2, 4, 12)),
-                Duration.ofSeconds(pick(random, 5, 5, 10, 25)));
+                Duration.ofSeconds(pick(random, 5, 5, 10, 25)),
+                pick(random, 0, 0, 3, 12));
     }
 
     ApplyOptions apply(String name) {
         return new ApplyOptions(name, MIRROR, interval, changesRetention, tablesRetention, limits);
+    }
+
+    FollowerOptions query(String name) {
+        FollowerOptions options = FollowerOptions.inMemory(queryCacheBytes, tablesRetention);
+        return pinnedSlots == 0 ? options : options.pinning(new Pin.Holder(name, pinnedSlots));
     }
 
     private static int pick(RandomGenerator random, int... choices) {

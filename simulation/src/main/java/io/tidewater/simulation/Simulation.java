@@ -213,6 +213,7 @@ public final class Simulation {
         Set<String> garbage = new TreeSet<>(ledger.keys());
         garbage.removeIf(key -> key.startsWith("floors/") || key.startsWith("control/"));
         garbage.removeAll(ledger.needed());
+        garbage.removeAll(ledger.pinned());
         requireWithin(
                 TIDY,
                 Promise.TIDY,

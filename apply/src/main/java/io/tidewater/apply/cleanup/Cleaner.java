@@ -85,8 +85,6 @@ public final class Cleaner {
 
     private static void trim(Chain chain, long floor) {
         chain.raiseFloor(floor);
-        while (chain.deleteBelowFloor() > 0) {
-            // Each call deletes one page.
-        }
+        chain.deleteBelowFloor();
     }
 }

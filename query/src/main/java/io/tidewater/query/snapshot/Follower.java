@@ -3,9 +3,11 @@ package io.tidewater.query.snapshot;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
 import io.tidewater.query.cache.Storage;
 import io.tidewater.query.scan.Cancellation;
 import io.tidewater.query.snapshot.HeadCheck.Finding;
+import io.tidewater.query.snapshot.HeadCheck.NoAnswerException;
 import io.tidewater.query.snapshot.HeadCheck.Patience;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.state.DeleteVectors;
@@ -17,6 +19,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,8 @@ final class Follower {
             new Patience(Duration.ofMillis(200), Duration.ofSeconds(5), Cancellation.NONE);
     private static final Duration MAX_WARMING = Duration.ofSeconds(5);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration PINS_PERIOD = Duration.ofSeconds(1);
+    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMinutes(10);
     private static final int DELETES_SHARE_OF_MEMORY = 16;
 
     private static final Comparator<MirrorSnapshot> AGE = Comparator.comparingLong(MirrorSnapshot::batch)
@@ -42,7 +47,7 @@ final class Follower {
     private final ObjectStore store;
     private final UUID mirror;
     private final Duration retention;
-    private final long maxBatchBytes;
+    private final FollowerOptions options;
     private final Storage storage;
     private final DeleteVectors vectors;
     private final Map<Database, MirrorSnapshot> confirmed = new EnumMap<>(Database.class);
@@ -54,7 +59,7 @@ final class Follower {
         this.store = store;
         this.mirror = mirror;
         retention = options.retention();
-        maxBatchBytes = options.batchBytes();
+        this.options = options;
         storage = new Storage(store, environment, options.memoryBytes(), options.diskBytes(), options.cacheDirectory());
         vectors = new DeleteVectors(environment, store, options.memoryBytes() / DELETES_SHARE_OF_MEMORY);
     }
@@ -97,7 +102,7 @@ final class Follower {
                 new VersionReader(environment, store, mirror),
                 Metalog.chain(store, environment, mirror),
                 new TableCaches(storage, vectors),
-                maxBatchBytes,
+                options,
                 environment);
         for (Database database : Database.values()) {
             noteConfirmed(database, timeline.snapshot(database));
@@ -129,6 +134,25 @@ final class Follower {
             History history = timeline.history();
             timeline.caches().sweep(history.at(timeline.caches(), history.headBatch()));
         }
+    }
+
+    /**
+     * Returns how long to wait before the next round. Without pins reads are as right and take one request more, so
+     * failing here is not among the node's problems.
+     */
+    Duration keepPinned() {
+        try {
+            current()
+                    .ifPresent(now -> Stream.of(Database.values())
+                            .forEach(
+                                    database -> now.timeline.headCheck(database).keepPinned(UNHURRIED)));
+        } catch (StoreException | NoAnswerException e) {
+            if (e instanceof StoreException refusal && refusal.permanent()) {
+                LOG.info("Reads take twice as long while this node may not write under pins/. {}", e.getMessage());
+                return PAUSE_AFTER_REFUSAL;
+            }
+        }
+        return PINS_PERIOD;
     }
 
     /** Returns false if there was nothing to do. */

@@ -3,6 +3,7 @@ package io.tidewater.query.snapshot;
 import io.tidewater.base.Environment;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
+import io.tidewater.log.Pin;
 import io.tidewater.query.scan.Cancellation;
 import io.tidewater.query.snapshot.ProvenAges.Moment;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link #locate}: a request sent after the reader arrived finds a slot absent, and all slots before it have been
  *       read.
  *   <li>{@link #confirm}: a request sent after that finds the floor at or below those slots, so cleanup had not deleted
- *       them.
+ *       them. This step is left out while the node's {@link Pin} covers them, as it does unless the node falls behind.
  * </ol>
  *
  * <p>While anyone waits for a step, a new request for it goes out at every interval, and the first answer to a request
@@ -43,13 +44,17 @@ final class HeadCheck {
     private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
+    /** After so long a silence the floor is read in any case, lest a second node was started under this one's name. */
+    private static final Duration MAX_SILENCE_FOR_PIN = Duration.ofSeconds(5);
+
     /**
      * What a reader has learnt and must have confirmed.
      *
      * @param learntAt the event after which the floor must be read
      * @param lowestSlot the floor must not be above this
+     * @param pinned whether the floor does not matter
      */
-    record Finding(long learntAt, long lowestSlot) {}
+    record Finding(long learntAt, long lowestSlot, boolean pinned) {}
 
     /** How one caller waits. */
     record Patience(Duration interval, Duration limit, Cancellation cancellation) {}
@@ -96,6 +101,7 @@ final class HeadCheck {
     }
 
     private final Chain chain;
+    private final Optional<Pin> pin;
     private final Environment environment;
     private final Listener follower;
     private final Step slots = new Step();
@@ -118,7 +124,7 @@ final class HeadCheck {
     /** Everyone who arrived before this event has been located, by {@link #located}. */
     private long locatedBefore;
 
-    private Finding located = new Finding(0, 0);
+    private Finding located = new Finding(0, 0, false);
 
     /** The floor has been read after everything learnt before this event. */
     private long floorReadFrom;
@@ -130,8 +136,14 @@ final class HeadCheck {
     private @Nullable String lostBecause;
 
     /** @param start an entry that is known to be genuine, or nothing if the chain was empty */
-    HeadCheck(Chain chain, Optional<Entry> start, Environment environment, Listener follower) {
+    HeadCheck(
+            Chain chain,
+            Optional<Entry> start,
+            Optional<Pin.Holder> holder,
+            Environment environment,
+            Listener follower) {
         this.chain = chain;
+        pin = holder.map(chain::pin);
         this.environment = environment;
         this.follower = follower;
         head = start.orElse(null);
@@ -157,8 +169,10 @@ final class HeadCheck {
         Finding widened;
         List<Runnable> requests = List.of();
         synchronized (this) {
-            widened = new Finding(Math.max(finding.learntAt, headLearntAt), finding.lowestSlot);
-            if (floors.lastSentAt < widened.learntAt
+            widened = new Finding(Math.max(finding.learntAt, headLearntAt), finding.lowestSlot, isPinned(finding));
+            if (widened.pinned) {
+                noteConfirmed(headSlot());
+            } else if (floors.lastSentAt < widened.learntAt
                     && floors.nanosUntilDue(environment.nanoTime(), patience.interval.dividedBy(2)) <= 0) {
                 requests = floorRequest();
             }
@@ -169,9 +183,19 @@ final class HeadCheck {
 
     /** Whether the finding holds. If not, cleanup has overtaken the reader. */
     boolean confirm(Finding finding, Patience patience) {
-        await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
+        if (!finding.pinned) {
+            await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
+        }
         synchronized (this) {
-            return lostBecause == null && floor <= finding.lowestSlot;
+            return lostBecause == null && (finding.pinned || floor <= finding.lowestSlot);
+        }
+    }
+
+    /** Moves the pin ahead of the head, if that is due. It blocks, and is for one thread at a time. */
+    void keepPinned(Patience patience) {
+        if (pin.filter(held -> held.isDue(confirmedSlot() + 1)).isPresent()
+                && confirm(startConfirming(locate(patience), patience), patience)) {
+            pin.orElseThrow().moveTo(confirmedSlot() + 1);
         }
     }
 
@@ -268,10 +292,21 @@ final class HeadCheck {
                 lose("cleanup has deleted entries that this node had not read");
             } else if (lostBecause == null) {
                 floorReadFrom = Math.max(floorReadFrom, sentAt);
-                confirmedSlot = Math.max(confirmedSlot, covered);
-                confirmedNanos = environment.nanoTime();
+                noteConfirmed(covered);
             }
         }));
+    }
+
+    private boolean isPinned(Finding finding) {
+        return lostBecause == null
+                && sinceConfirmed().compareTo(MAX_SILENCE_FOR_PIN) < 0
+                && pin.filter(held -> held.covers(finding.lowestSlot, headSlot() + 1))
+                        .isPresent();
+    }
+
+    private void noteConfirmed(long slot) {
+        confirmedSlot = Math.max(confirmedSlot, slot);
+        confirmedNanos = environment.nanoTime();
     }
 
     private long noteSent(Step step) {
@@ -322,7 +357,7 @@ final class HeadCheck {
             if (absence.getValue() > locatedBefore) {
                 foundInARow = 0;
                 locatedBefore = absence.getValue();
-                located = new Finding(++events, Math.min(absence.getKey(), confirmedSlot + 1));
+                located = new Finding(++events, Math.min(absence.getKey(), confirmedSlot + 1), false);
             }
         }
     }

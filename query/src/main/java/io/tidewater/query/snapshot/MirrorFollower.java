@@ -73,6 +73,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             follower.followVersions();
             environment.sleep(Comparators.max(VERSIONS_PERIOD, idlePeriod));
         });
+        loop("pin the logs", () -> environment.sleep(follower.keepPinned()));
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
                     follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
@@ -93,6 +94,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 // Only a newer version can make room for more batches.
                 follower.followVersions();
             }
+            follower.keepPinned();
             failures.clear();
         } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
             failures.put("follow the logs", describe(e));

@@ -34,8 +34,12 @@ final class Timeline {
     private Schemas appliedSchemas;
 
     Timeline(
-            VersionReader reader, Chain metalogChain, TableCaches caches, long maxBatchBytes, Environment environment) {
-        this.maxBatchBytes = maxBatchBytes;
+            VersionReader reader,
+            Chain metalogChain,
+            TableCaches caches,
+            FollowerOptions options,
+            Environment environment) {
+        maxBatchBytes = options.batchBytes();
         this.environment = environment;
         this.caches = caches;
         adoptedNanos = environment.nanoTime();
@@ -44,8 +48,9 @@ final class Timeline {
         live = history.served(caches);
         appliedSchemas = Schemas.applied(newestVersion);
         applied = targets(caches, newestVersion, appliedSchemas);
-        metalog = new HeadCheck(metalogChain, history.head(), environment, new MetalogListener());
-        versions = new HeadCheck(reader.chain(), reader.lastEntry(), environment, this::followVersion);
+        metalog = new HeadCheck(metalogChain, history.head(), options.pinHolder(), environment, new MetalogListener());
+        versions = new HeadCheck(
+                reader.chain(), reader.lastEntry(), options.pinHolder(), environment, this::followVersion);
     }
 
     TableCaches caches() {

@@ -3,6 +3,7 @@ package io.tidewater.query.snapshot;
 import io.tidewater.base.Environment;
 import io.tidewater.log.Chain;
 import io.tidewater.log.ChainWriter;
+import io.tidewater.log.Pin;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.query.scan.Cancellation;
 import io.tidewater.query.snapshot.HeadCheck.Patience;
@@ -46,6 +47,7 @@ final class HeadCheckBenchmark {
         var check = new HeadCheck(
                 new Chain(slowed(store, requests), ENVIRONMENT, "log", mirror),
                 Optional.of(writer.last()),
+                Optional.of(new Pin.Holder("reader", 128)),
                 ENVIRONMENT,
                 _ -> {});
         var done = new AtomicBoolean();
@@ -56,6 +58,13 @@ final class HeadCheckBenchmark {
             }
         });
         var patience = new Patience(interval, Duration.ofSeconds(5), Cancellation.NONE);
+        check.keepPinned(patience);
+        ENVIRONMENT.io().execute(() -> {
+            while (!done.get()) {
+                check.keepPinned(patience);
+                sleepMillis(1000);
+            }
+        });
         List<CompletableFuture<Double>> reads = new ArrayList<>();
         for (int i = 0; i < rate * SECONDS; i++) {
             double due = ENVIRONMENT.random().nextDouble(SECONDS * 1e3);

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.log.Entry;
+import io.tidewater.log.Pin;
 import io.tidewater.query.scan.Cancellation;
 import io.tidewater.query.scan.ReadException;
 import io.tidewater.query.scan.ReadException.Reason;
@@ -151,6 +152,48 @@ class MirrorFollowerTest {
     }
 
     @Test
+    void aPinnedNodeProvesItsPositionWithoutTheFloor() {
+        MirrorFollower pinned = pinned(8);
+        overtakeByCleanup();
+        store.follow((_, key) -> key.startsWith("floors/") ? Fault.REFUSED : Fault.NONE);
+
+        assertThat(Scans.read(pinned, Database.LIVE).position()).isEqualTo(written.position());
+        assertThat(pinned.begin(Database.APPLIED, ReadOptions.DEFAULT).confirm())
+                .isTrue();
+    }
+
+    @Test
+    void aDeletedSlotJustPastThePinIsNotTakenForTheHead() {
+        MirrorFollower pinned = pinned(1);
+        overtakeByCleanup();
+
+        assertThat(pinned.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
+        pinned.step();
+        assertThat(Scans.read(pinned, Database.LIVE).position()).isEqualTo(written.position());
+    }
+
+    @Test
+    void aNodeThatWasSilentDoesNotTrustAPinThatItsTwinHasMoved() {
+        MirrorFollower silent = pinned(8);
+        publish("insert", 10, 11, 10);
+        pinned(8);
+        overtakeByCleanup();
+        environment.sleep(Duration.ofSeconds(6));
+
+        assertThat(silent.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
+    }
+
+    @Test
+    void aNodeThatMayNotWriteServesAllTheSame() {
+        store.follow((verb, _) -> verb == Verb.CREATE ? Fault.REFUSED : Fault.NONE);
+        MirrorFollower reader = pinned(8);
+        publish("insert", 10, 11, 10);
+
+        assertThat(reader.report().problems()).isEmpty();
+        assertThat(Scans.read(reader, Database.LIVE).position()).isEqualTo(written.position());
+    }
+
+    @Test
     void aWrongGuessIsStoppedAndHandsOverItsHeadCheck() {
         assertThat(node.beginEarly(Database.LIVE, ReadOptions.DEFAULT).confirm())
                 .isTrue();
@@ -254,7 +297,8 @@ class MirrorFollowerTest {
                 environment,
                 store,
                 written.id,
-                new FollowerOptions(1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10)));
+                new FollowerOptions(
+                        1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10), Optional.empty()));
         small.step();
         for (int key = 1; key <= 300; key++) {
             publish("insert", key, key + 1, 10);
@@ -339,8 +383,8 @@ class MirrorFollowerTest {
             written.change(TABLE, "insert", Map.of(KEY, number(key), AMOUNT, number(random.nextLong())));
         }
         written.publish(0);
-        var options =
-                new FollowerOptions(100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10));
+        var options = new FollowerOptions(
+                100_000, 1 << 26, Long.MAX_VALUE, directory, RETENTION, Duration.ofMillis(10), Optional.empty());
         var onDisk = new MirrorFollower(environment, store, written.id, options);
         onDisk.step();
         List<List<Value>> rows = Scans.rows(Scans.read(onDisk, Database.LIVE), ALL);
@@ -455,10 +499,13 @@ class MirrorFollowerTest {
                 dawdle();
             }
         });
-        var options = new FollowerOptions(1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1));
+        var options = new FollowerOptions(
+                1 << 24, 1 << 24, Long.MAX_VALUE, null, RETENTION, Duration.ofMillis(1), Optional.empty());
         long last = written.position() + 150;
         var finished = new AtomicLong();
-        try (var first = new MirrorFollower(Environment.SYSTEM, store, written.id, options).startThreads();
+        try (var first = new MirrorFollower(
+                                Environment.SYSTEM, store, written.id, options.pinning(new Pin.Holder("first", 1000)))
+                        .startThreads();
                 var second = new MirrorFollower(Environment.SYSTEM, store, written.id, options).startThreads()) {
             List<CompletableFuture<Void>> readers = new ArrayList<>();
             for (Mirror mirror : List.of(first, first, first, second, second, second)) {
@@ -499,6 +546,16 @@ class MirrorFollowerTest {
 
     private static void dawdle() {
         LockSupport.parkNanos(Environment.SYSTEM.random().nextLong(3_000_000));
+    }
+
+    private MirrorFollower pinned(int slots) {
+        var follower = new MirrorFollower(
+                environment,
+                store,
+                written.id,
+                FollowerOptions.inMemory(1 << 26, RETENTION).pinning(new Pin.Holder("query", slots)));
+        follower.step();
+        return follower;
     }
 
     /** Deletes the slot that the node will ask for next. */

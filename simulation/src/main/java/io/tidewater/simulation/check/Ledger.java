@@ -21,16 +21,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /**
  * The store, with a check of the promises after every write to it. It knows each chain's true history, which is the first
  * entry ever created in each slot, whatever the nodes believe.
  */
 public final class Ledger implements ObjectStore {
+    private static final Pattern PIN = Pattern.compile("pins/(?<owner>(?<log>\\w+)/\\w+)/(?<first>\\d+)-(?<last>\\d+)");
+
     private final MemoryStore store = new MemoryStore();
     private final Source source;
     private final Consumer<Throwable> onViolation;
@@ -84,6 +90,23 @@ public final class Ledger implements ObjectStore {
                 .forEach(batch -> needed.addAll(batch.objects()));
         needed.addAll(state.checkpoint().objects());
         return needed;
+    }
+
+    /** Each reader's last pin on each log, and its slots. They must stay, since the reader may only be paused. */
+    public Set<String> pinned() {
+        Map<String, Matcher> lastPins = new TreeMap<>();
+        keys().stream()
+                .sorted()
+                .map(PIN::matcher)
+                .filter(Matcher::matches)
+                .forEach(pin -> lastPins.put(pin.group("owner"), pin));
+        Set<String> pinned = new TreeSet<>();
+        for (Matcher pin : lastPins.values()) {
+            pinned.add(pin.group());
+            LongStream.rangeClosed(Long.parseLong(pin.group("first")), Long.parseLong(pin.group("last")))
+                    .forEach(slot -> pinned.add("%s/%020d".formatted(pin.group("log"), slot)));
+        }
+        return pinned;
     }
 
     /** A node may be behind, but the entry that it takes for the last must be in the true history. */
