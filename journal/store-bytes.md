@@ -28,3 +28,13 @@ all three homes have just read theirs and its own unlisting has committed. So no
   That was not measured again on separate machines. On one overloaded machine a restart of all three then needed one election, and 4 s once the JVMs were up.
 - A test in which each of three copies is damaged in a different block needs reads to fall back from pieces to single blocks. The first version
   asked each node for a whole piece, and would have called such an object lost.
+
+## A silent node stalled its peers
+
+`StoreRecoveryTest`'s case with a silent node failed once in a full test run. Run 240 times, 20 at once, its first half failed 22 times, and many more runs took 20 s. There were two causes.
+
+- An upload chose its nodes once. A node that had just started and knew only one peer, the silent one, waited 20 s for it, and its own copy then lay unnamed for five minutes. An upload now asks for the members again
+  when it runs out of them, and one that fails discards its copies.
+- Before it drops a spare copy, a node has the homes prove theirs. It gave the silent one 20 s for every four objects, and repaired nothing meanwhile. It now waits 2 s and an allowance for the object's size, once.
+
+After both, none of 240 failed or took over 10 s. We had first blamed the sweep, which took 64 s to go round however few files there were. It was not the cause, but small shards now share a step.

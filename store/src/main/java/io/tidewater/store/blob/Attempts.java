@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** One request tried on several nodes in order of preference, moving on from those that fail or stall. */
 final class Attempts<T> {
@@ -24,7 +26,9 @@ final class Attempts<T> {
         CompletableFuture<T> send(String node, Runnable advanced);
     }
 
-    private final Deque<String> untried;
+    private final Supplier<List<String>> nodes;
+    private final Set<String> known = new HashSet<>();
+    private final Deque<String> untried = new ArrayDeque<>();
     private final Request<T> request;
     private final List<CompletableFuture<T>> started = new ArrayList<>();
     private final BlockingQueue<Attempt<T>> finished = new LinkedBlockingQueue<>();
@@ -32,13 +36,18 @@ final class Attempts<T> {
     private final Set<String> advancing = ConcurrentHashMap.newKeySet();
     private final List<String> failures = new ArrayList<>();
 
-    Attempts(List<String> nodes, Request<T> request) {
-        this.untried = new ArrayDeque<>(nodes);
+    /** @param nodes is asked again when all have been tried, since more may be known by then */
+    Attempts(Supplier<List<String>> nodes, Request<T> request) {
+        this.nodes = nodes;
         this.request = request;
+        learnNodes();
     }
 
     /** Asks the next node, if there is one. */
     void startNext() {
+        if (untried.isEmpty()) {
+            learnNodes();
+        }
         String node = untried.poll();
         if (node != null) {
             CompletableFuture<T> reply = request.send(node, () -> advancing.add(node));
@@ -91,6 +100,10 @@ final class Attempts<T> {
 
     CompletableFuture<Void> allFinished() {
         return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new));
+    }
+
+    private void learnNodes() {
+        nodes.get().stream().filter(known::add).forEach(untried::add);
     }
 
     private int running() {

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +48,17 @@ public final class Copies {
      */
     public List<String> write(BlobId id, long size, ByteSource bytes, Progress progress) throws IOException {
         Disk.Draft draft = disk.draft(id, size, bytes);
-        List<String> nodes = wellFirst(peers.membership().ranking(id));
+        Supplier<List<String>> nodes = () -> wellFirst(peers.membership().ranking(id));
         long began = System.nanoTime();
         var attempts = new Attempts<>(nodes, (node, advanced) -> store(node, draft, advanced));
         try {
-            nodes.stream().limit(Membership.COPIES).filter(peers::looksWell).forEach(_ -> attempts.startNext());
+            nodes.get().stream()
+                    .limit(Membership.COPIES)
+                    .filter(peers::looksWell)
+                    .forEach(_ -> attempts.startNext());
             if (!attempts.await(requiredCopies, WRITE_PATIENCE, progress::advance)) {
+                // These bytes will never get a name, which the namespace could tell only minutes from now.
+                attempts.successes().keySet().forEach(node -> peers.discard(node, draft.blob()));
                 throw new IOException("Cannot store %d copies: %s".formatted(requiredCopies, attempts.failures()));
             }
             attempts.linger(Duration.ofNanos(
@@ -134,7 +140,8 @@ public final class Copies {
         List<String> holders = new ArrayList<>(object.holders());
         holders.remove(self);
         Collections.shuffle(holders);
-        var attempts = new Attempts<>(wellFirst(holders), (node, _) -> peers.read(node, Blob.of(object), from, to));
+        var attempts =
+                new Attempts<>(() -> wellFirst(holders), (node, _) -> peers.read(node, Blob.of(object), from, to));
         if (!attempts.await(1, READ_PATIENCE, () -> {})) {
             throw new IOException("No copy of %s can be read: %s".formatted(object.key(), attempts.failures()));
         }

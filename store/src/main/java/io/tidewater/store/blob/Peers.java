@@ -1,6 +1,7 @@
 package io.tidewater.store.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidewater.store.namespace.Member;
 import io.tidewater.store.namespace.Membership;
@@ -32,6 +33,9 @@ public final class Peers {
     private static final Duration SILENCE = Duration.ofSeconds(20);
     private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A disk that reads only 5 MB a second is still in time. */
+    private static final long CHECK_NANOS_PER_BYTE = 200;
+
     private static final int SEND_BUFFER_BYTES = 64 << 10;
 
     private static final class Health {
@@ -117,9 +121,12 @@ public final class Peers {
                         : CompletableFuture.completedFuture(bytes.flip()));
     }
 
-    /** Completes if the node has a sound, synced copy. */
+    /** Completes if the node has a sound, synced copy. It gives up early on a silent one, since other repairs wait meanwhile. */
     CompletableFuture<Void> check(String node, Blob blob) {
-        return call(node, HttpMethod.POST, blob, _ -> {});
+        return looksWell(node)
+                ? call(node, HttpMethod.POST, blob, _ -> {})
+                        .orTimeout(2 * QUIET_NANOS + blob.size() * CHECK_NANOS_PER_BYTE, NANOSECONDS)
+                : CompletableFuture.failedFuture(new IOException(node + " does not answer"));
     }
 
     /** Only a hint: the node's own sweep finds what this misses. */

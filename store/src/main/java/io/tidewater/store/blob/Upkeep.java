@@ -29,6 +29,8 @@ public final class Upkeep {
     private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
     private static final int PAGE = 1000;
     private static final int MOVES_PAGE = 64;
+    private static final int SHARDS_PER_STEP = 4;
+    private static final int FILES_PER_STEP = 32;
     /** Enough to overlap syncs and round trips, and few enough to leave the disk to clients. */
     private static final int PARALLEL_REPAIRS = 4;
 
@@ -92,8 +94,8 @@ public final class Upkeep {
             reconcile(namespace.inspect(suspects, null).live());
         }
         move();
-        sweep(disk.list(nextShard));
-        nextShard = (nextShard + 1) % Disk.SHARDS;
+        nextShard = sweepShards(nextShard, Math.min(nextShard + SHARDS_PER_STEP, Disk.SHARDS), FILES_PER_STEP)
+                % Disk.SHARDS;
         scrub();
     }
 
@@ -104,14 +106,8 @@ public final class Upkeep {
     private void audit() throws IOException {
         holdsAllListed = holdsAllListed || fetchMissing();
         while (holdsAllListed && shardsAudited < Disk.SHARDS) {
-            // Small shards share a request, since the node does not serve until the last is answered.
-            List<BlobId> files = new ArrayList<>();
-            int listed = shardsAudited;
-            while (listed < Disk.SHARDS && files.size() < PAGE) {
-                files.addAll(disk.list(listed++));
-            }
-            sweep(files);
-            shardsAudited = listed;
+            // The node does not serve until the last request is answered.
+            shardsAudited = sweepShards(shardsAudited, Disk.SHARDS, PAGE);
         }
         audited = holdsAllListed;
     }
@@ -138,6 +134,17 @@ public final class Upkeep {
             reconcile(page);
             page = namespace.moves(self, last(page), MOVES_PAGE).placements();
         }
+    }
+
+    /** Small shards share a request. Returns the first shard that was left out. */
+    private int sweepShards(int from, int to, int enoughFiles) throws IOException {
+        List<BlobId> files = new ArrayList<>();
+        int shard = from;
+        while (shard < to && files.size() < enoughFiles) {
+            files.addAll(disk.list(shard++));
+        }
+        sweep(files);
+        return shard;
     }
 
     /** Only the namespace can say that a file is dead. Its age proves nothing. */

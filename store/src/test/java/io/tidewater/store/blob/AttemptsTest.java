@@ -17,7 +17,7 @@ class AttemptsTest {
     @Test
     void asksNobodyElseWhileANodeAdvances() throws IOException {
         var reply = new CompletableFuture<Boolean>();
-        var attempts = new Attempts<Boolean>(List.of("busy", "spare"), (node, advanced) -> {
+        var attempts = new Attempts<Boolean>(() -> List.of("busy", "spare"), (node, advanced) -> {
             asked.add(node);
             advanced.run();
             return reply;
@@ -29,8 +29,21 @@ class AttemptsTest {
     }
 
     @Test
+    void movesOnToANodeThatJoinedMeanwhile() throws IOException {
+        List<String> nodes = new ArrayList<>(List.of("silent"));
+        var attempts = new Attempts<Boolean>(() -> nodes, (node, _) -> {
+            asked.add(node);
+            nodes.add("new");
+            return node.equals("new") ? CompletableFuture.completedFuture(true) : new CompletableFuture<>();
+        });
+
+        assertThat(attempts.await(1, PATIENCE, () -> {})).isTrue();
+        assertThat(asked).containsExactly("silent", "new");
+    }
+
+    @Test
     void movesOnFromANodeThatAdvancedAndThenStalled() throws IOException {
-        var attempts = new Attempts<Boolean>(List.of("stalled", "spare"), (node, advanced) -> {
+        var attempts = new Attempts<Boolean>(() -> List.of("stalled", "spare"), (node, advanced) -> {
             advanced.run();
             return node.equals("spare") ? CompletableFuture.completedFuture(true) : new CompletableFuture<>();
         });
