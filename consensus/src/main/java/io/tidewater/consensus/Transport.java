@@ -56,6 +56,12 @@ public final class Transport implements RpcType {
         Sender(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Listener listener) {
             super(server, leader, follower);
             this.listener = listener;
+            if (leader.isFollowerBootstrapping(follower)) {
+                // Ratis takes the follower of a replaced sender for a new member, and would send it a whole snapshot. If
+                // it needs one, or earlier entries, its first answer will say so.
+                follower.setAttemptedToInstallSnapshot();
+                follower.setNextIndex(server.getRaftLog().getLastCommittedIndex() + 1);
+            }
         }
 
         /** Ratis keeps what a follower once acknowledged, and falls back to it after each error. A new sender forgets it. */

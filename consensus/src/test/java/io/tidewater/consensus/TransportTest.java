@@ -44,6 +44,26 @@ class TransportTest {
         }
     }
 
+    @Test
+    void aFollowerWhoseEntriesAreStillInTheLogGetsNoSnapshot(@TempDir Path directory) throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            int leader = group.leader();
+            long first = group.write(1);
+            group.write((int) (OFTEN * 5 / 4 / TestGroup.ENTRY_BYTES));
+            until("the leader has a snapshot", () -> group.hasSnapshotAfter(leader, first));
+            group.awaitAgreement();
+            int wiped = group.after(leader, 1);
+            group.stop(wiped);
+            TestNodes.wipe(group.disk(wiped));
+
+            group.start(wiped);
+            group.awaitAgreement();
+
+            assertThat(group.machines[wiped].restoredSnapshot).isFalse();
+        }
+    }
+
     private static long liveBytes() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
