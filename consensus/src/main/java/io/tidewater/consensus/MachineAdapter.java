@@ -72,9 +72,16 @@ final class MachineAdapter extends BaseStateMachine {
         restore();
     }
 
+    /** Ratis calls this when it has received a whole snapshot, and is about to put it in place. */
     @Override
     public void pause() {
         snapshots.suspend();
+        try {
+            snapshots.syncReceived();
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw new UncheckedIOException(e);
+        }
         paused = true;
     }
 

@@ -129,6 +129,11 @@ final class Snapshots implements StateMachineStorage {
         }
     }
 
+    /** Ratis does not sync a snapshot that it receives before it drops the old one and the log, and takes new entries. */
+    void syncReceived() throws IOException {
+        sync(staging);
+    }
+
     /**
      * A log that was cut, or left incomplete by an accepted loss, can end before the snapshot's state does. New entries
      * then take the indexes of lost ones, and the state machine would pass them over.
