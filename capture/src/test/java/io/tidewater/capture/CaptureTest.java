@@ -73,6 +73,21 @@ class CaptureTest {
     }
 
     @Test
+    void aRehearsalLeavesTheStoreAsItWas() {
+        Rehearsal.run(environment, store, MIRROR);
+        assertThat(store.keys()).isEmpty();
+
+        RandomTraffic traffic = new RandomTraffic(source, 1);
+        traffic.run(50);
+        traffic.commitAll();
+        run(capture, Duration.ofSeconds(2));
+        List<String> keys = store.keys();
+        Rehearsal.run(environment, store, MIRROR);
+
+        assertThat(store.keys()).isNotEmpty().isEqualTo(keys);
+    }
+
+    @Test
     void onRealThreadsItWaitsOutAnUnreachableStoreAndSaysWhy() {
         ScriptedSource threaded = new ScriptedSource(Environment.SYSTEM, "kestrel");
         RandomTraffic traffic = new RandomTraffic(threaded, 1);

@@ -4,21 +4,33 @@ import io.tidewater.apply.ApplyNode;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Tls;
+import io.tidewater.capture.Rehearsal;
 import io.tidewater.catalog.CatalogServer;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.query.QueryNode;
 import io.tidewater.source.SourceNode;
 import io.tidewater.store.StoreNode;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts the code of a node's role. */
 final class Roles {
+    private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+    /** Just after a node's start the rest of the cluster may be recovering too, and needs the cores more. */
+    private static final Duration UNTIL_SETTLED = Duration.ofSeconds(10);
+
     private Roles() {}
 
     static Node start(NodeContext context, ObjectStore store) {
         return switch (context.self().role()) {
             case STORE -> StoreNode.start(context);
-            case SOURCE -> SourceNode.start(context, store);
+            case SOURCE -> {
+                Node source = SourceNode.start(context, store);
+                Thread.ofPlatform().daemon().name("rehearsal").start(() -> rehearseCapture(context, store, source));
+                yield source;
+            }
             case CAPTURE -> PostgresCaptureNode.start(context, store);
             case APPLY -> ApplyNode.start(context, store);
             case QUERY -> {
@@ -29,5 +41,19 @@ final class Roles {
                 yield QueryNode.start(context, store);
             }
         };
+    }
+
+    private static void rehearseCapture(NodeContext context, ObjectStore store, Node source) {
+        do {
+            context.environment().sleep(Duration.ofSeconds(1));
+        } while (!source.report().serving());
+        context.environment().sleep(UNTIL_SETTLED);
+        try {
+            if (!source.report().leader()) {
+                Rehearsal.run(context.environment(), store, context.config().id());
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("Capture's rehearsal ended early", e);
+        }
     }
 }
