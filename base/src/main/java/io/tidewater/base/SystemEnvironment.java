@@ -16,17 +16,22 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 final class SystemEnvironment implements Environment {
-    /** Each run of this many late requests adds the caller's patience once more, up to the limit. */
-    private static final int LATE_PER_STRETCH = 4;
-
     private static final int MAX_STRETCH = 8;
 
-    private final AtomicInteger lateInARow = new AtomicInteger();
+    /** How long the last two hedged requests took, each as a multiple of its caller's patience. */
+    private record Lateness(double last, double beforeLast) {
+        /** One late request is bad luck. After two the service may be overloaded, and sending each twice would keep it so. */
+        double stretch() {
+            double least = Math.min(last, beforeLast);
+            return least <= 1 ? 1 : Math.min(MAX_STRETCH, 2 * least);
+        }
+    }
+
+    private volatile Lateness lateness = new Lateness(0, 0);
     private final Executor io;
     private final Executor cpu;
 
@@ -100,9 +105,8 @@ final class SystemEnvironment implements Environment {
         long start = nanoTime();
         attempts.submit(request::get);
         try {
-            // When every request is late the service is overloaded, and sending each twice would keep it so.
-            int stretch = Math.min(MAX_STRETCH, 1 + lateInARow.get() / LATE_PER_STRETCH);
-            Future<T> first = attempts.poll(stretch * patience.toNanos(), TimeUnit.NANOSECONDS);
+            Future<T> first =
+                    attempts.poll((long) (lateness.stretch() * (double) patience.toNanos()), TimeUnit.NANOSECONDS);
             if (first == null) {
                 attempts.submit(request::get);
                 first = attempts.take();
@@ -110,8 +114,7 @@ final class SystemEnvironment implements Environment {
                     first = attempts.take();
                 }
             }
-            boolean late = nanoTime() - start > patience.toNanos();
-            lateInARow.updateAndGet(count -> late ? Math.min(count + 1, MAX_STRETCH * LATE_PER_STRETCH) : 0);
+            lateness = new Lateness((double) (nanoTime() - start) / (double) patience.toNanos(), lateness.last());
             return first.get();
         } catch (InterruptedException e) {
             throw cancelled();
