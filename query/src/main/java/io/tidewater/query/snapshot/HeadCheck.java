@@ -38,8 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class HeadCheck {
     private static final int MAX_WINDOW = 32;
 
-    /** With more requests than this unanswered, the store is in trouble and new ones are spaced out. */
-    private static final int NORMAL_IN_FLIGHT = 32;
+    /** With more requests unanswered than go out in this time, the store is in trouble and new ones are spaced out. */
+    private static final long NORMAL_REPLY_NANOS = Duration.ofMillis(160).toNanos();
+
+    private static final int MAX_NORMAL_IN_FLIGHT = 32;
 
     private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
@@ -95,7 +97,8 @@ final class HeadCheck {
         final List<Waiter> waiters = new ArrayList<>();
 
         long nanosUntilDue(long now, Duration interval) {
-            long excess = Math.max(1, inFlight - NORMAL_IN_FLIGHT);
+            int normal = Math.clamp(NORMAL_REPLY_NANOS / Math.max(1, interval.toNanos()), 1, MAX_NORMAL_IN_FLIGHT);
+            long excess = Math.max(1, inFlight - normal);
             return lastSentAt == 0 ? 0 : lastSentNanos + interval.toNanos() * excess - now;
         }
     }
