@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +36,8 @@ public final class Upkeep {
     private static final int FILES_PER_STEP = 32;
     /** Enough to overlap syncs and round trips, and few enough to leave the disk to clients. */
     private static final int PARALLEL_REPAIRS = 4;
+    /** Reporting a lost copy moves no bytes, and reports that are sent together share the namespace's syncs. */
+    private static final int PARALLEL_UNLISTINGS = 32;
 
     private final String self;
     private final Disk disk;
@@ -119,7 +124,11 @@ public final class Upkeep {
             List<Placement> missing = page.stream()
                     .filter(placement -> !disk.hasFileOfRightSize(Blob.of(placement.object())))
                     .toList();
-            reconcile(missing);
+            Map<Boolean, List<Placement>> byFile = missing.stream()
+                    .collect(Collectors.partitioningBy(
+                            placement -> disk.hasFile(placement.object().blob())));
+            reconcile(Objects.requireNonNull(byFile.get(false)), PARALLEL_UNLISTINGS);
+            reconcile(Objects.requireNonNull(byFile.get(true)));
             // A listing that lost a race is still there, so only a pass that finds nothing missing is the last.
             complete &= missing.stream()
                     .allMatch(placement -> disk.hasFile(placement.object().blob()));
@@ -177,6 +186,10 @@ public final class Upkeep {
     }
 
     private void reconcile(List<Placement> placements) {
+        reconcile(placements, PARALLEL_REPAIRS);
+    }
+
+    private void reconcile(List<Placement> placements, int atOnce) {
         var next = new AtomicInteger();
         Runnable worker = () -> {
             for (int i = next.getAndIncrement(); i < placements.size(); i = next.getAndIncrement()) {
@@ -184,7 +197,7 @@ public final class Upkeep {
             }
         };
         CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(worker, threads))
-                        .limit(Math.min(PARALLEL_REPAIRS, placements.size()))
+                        .limit(Math.min(atOnce, placements.size()))
                         .toArray(CompletableFuture[]::new))
                 .join();
     }
