@@ -64,12 +64,16 @@ public final class Chain {
      * returned, or the one before {@code first}, was the head at some moment after this call began.
      */
     public List<Entry> read(long first, int limit) {
+        return read(first, limit, 1);
+    }
+
+    private List<Entry> read(long first, int limit, int firstWave) {
         List<Entry> entries = new ArrayList<>();
         // A reader that keeps up pays for one absent slot; one far behind soon fetches many at once.
         boolean more = true;
         while (more && entries.size() < limit) {
             long next = first + entries.size();
-            int width = Math.min(Math.clamp(entries.size(), 1, PARALLEL_REQUESTS), limit - entries.size());
+            int width = Math.min(Math.clamp(entries.size(), firstWave, PARALLEL_REQUESTS), limit - entries.size());
             List<Optional<Entry>> wave = environment.inParallel(
                     LongStream.range(next, next + width).boxed().toList(), this::peek);
             wave.stream()
@@ -99,7 +103,8 @@ public final class Chain {
         while (true) {
             long oldest = floor();
             try {
-                List<Entry> tail = read(searchLastSlot(oldest), PAGE);
+                // The last slot and the absent one after it are asked for together.
+                List<Entry> tail = read(searchLastSlot(oldest), PAGE, 2);
                 if (tail.size() < PAGE) {
                     if (tail.isEmpty() && oldest > 1) {
                         throw new DamagedLogException("%s has a floor at %d but no entries.".formatted(name, oldest));
