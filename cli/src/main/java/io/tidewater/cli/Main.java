@@ -22,6 +22,7 @@ import io.tidewater.cli.command.VersionCommand;
 import io.tidewater.objects.StoreException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,8 +33,9 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         usageHelpWidth = 110,
         versionProvider = VersionCommand.class,
-        description = "Mirrors a transactional database into tables on object storage, with every transaction intact.",
-        subcommands = {
+        description = "Mirrors a transactional database into tables on object storage, with every transaction intact.")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -50,13 +52,13 @@ import picocli.CommandLine.Command;
             ChaosCommand.class,
             UserCommand.class,
             VerifyCommand.class,
-            VersionCommand.class,
-        })
-public final class Main {
+            VersionCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
         CommandLine commands = new CommandLine(new Main());
+        commandsFor(arguments).forEach(commands::addSubcommand);
         commands.registerConverter(Duration.class, plainly(Units::duration))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
@@ -84,6 +86,16 @@ public final class Main {
                         "  tidewater up && eval \"$(tidewater env)\" && psql \"$TIDEWATER_SOURCE_URL\"",
                         "  tidewater up --source postgresql://me@localhost/shop --store s3://lake/shop");
         System.exit(commands.execute(arguments));
+    }
+
+    /** Reading the options of every command takes a tenth of a node's start, so a command that is named is read alone. */
+    private static List<Class<?>> commandsFor(String[] arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .limit(1)
+                .toList();
+        return named.isEmpty() ? COMMANDS : named;
     }
 
     private static <T> CommandLine.ITypeConverter<T> plainly(Function<String, T> parser) {

@@ -74,7 +74,8 @@ final class RatisSettings {
         GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, ChunkBuffers.MAX_UNANSWERED);
         Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         // By default the leader leaves a failing follower alone for seconds, so that it times out when it is back.
-        Log.Appender.setRetryPolicy(properties, "1ms,5, 100ms," + (Integer.MAX_VALUE - 5));
+        long pause = config.group().electionTimeout().dividedBy(5).toMillis();
+        Log.Appender.setRetryPolicy(properties, "1ms,5, %dms,%d".formatted(pause, Integer.MAX_VALUE - 5));
     }
 
     private static void setElections(RaftProperties properties, GroupConfig config) {

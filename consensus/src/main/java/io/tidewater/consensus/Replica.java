@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.metrics.MetricRegistries;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,11 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration RESTART_PAUSE = Duration.ofSeconds(1);
+
+    static {
+        // With no reporter at all, Ratis would start a JMX server for metrics that nobody reads.
+        MetricRegistries.global().addReporterRegistration(_ -> {}, _ -> {});
+    }
 
     private final GroupConfig config;
     private final StateMachine machine;

@@ -57,7 +57,8 @@ public final class Transport implements RpcType {
             super(server, leader, follower);
             this.listener = listener;
             if (leader.isFollowerBootstrapping(follower)) {
-                // Ratis takes the follower of a replaced sender for a new member, and would send it a whole snapshot. If
+                // Ratis takes the follower of a replaced sender for a new member, and would send it a whole snapshot.
+                // If
                 // it needs one, or earlier entries, its first answer will say so.
                 follower.setAttemptedToInstallSnapshot();
                 follower.setNextIndex(server.getRaftLog().getLastCommittedIndex() + 1);

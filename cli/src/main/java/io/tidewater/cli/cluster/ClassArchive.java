@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.NodeSpec;
-import io.tidewater.base.Role;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The classes that store and source nodes load as they start, parsed and verified in advance. On a packed machine a node
+ * The classes that nodes load as they start, parsed and verified in advance. On a packed machine a node
  * that restarts gets a fraction of a core, and the cluster may be waiting for it. Nodes also run without the archive.
  */
 final class ClassArchive {
@@ -41,8 +40,7 @@ final class ClassArchive {
             // Java checks the archive itself, and goes on without one that does not fit.
             return List.of("-XX:SharedArchiveFile=" + archive, "-XX:+VerifySharedSpaces", "-Xlog:cds=off,aot=off");
         }
-        boolean listed = (node.role() == Role.STORE || node.role() == Role.SOURCE)
-                && (folder.toFile().mkdirs() || Files.isWritable(folder));
+        boolean listed = folder.toFile().mkdirs() || Files.isWritable(folder);
         return listed ? List.of("-XX:DumpLoadedClassList=" + folder.resolve(node.name() + LIST)) : List.of();
     }
 
