@@ -1,17 +1,25 @@
 package io.tidewater.capture;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Booleans;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowReader;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.VectorBuilder;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which changes wait to be encoded: operation, sequence, length and the source's row. The thread that
@@ -46,41 +54,72 @@ final class RowRecords {
         return length + (long) Long.BYTES * (table.columns().size() + ChangeColumns.ALL.size());
     }
 
-    /** The table's columns, and each row's sequence and operation. */
-    record Decoded(List<ColumnVector> columns, LongVector sequences, BytesVector operations) {}
+    /** Where each row lies, with what is needed to sort and split them. The other columns are read once, as they are written. */
+    record Located(byte[][] pages, int[] pageOf, int[] offsets, long[] sequences, BytesVector operations, Keys keys) {}
 
-    static Decoded decode(TableSchema table, List<ByteOutput> pages, int rows) {
-        VectorBuilder[] builders = table.columns().stream()
-                .map(column -> VectorBuilder.of(column.type(), rows))
-                .toArray(VectorBuilder[]::new);
+    static Located locate(TableSchema table, List<ByteOutput> pages, int rows) {
+        List<Column> columns = table.columns();
+        int leading =
+                1 + table.keyColumns().stream().mapToInt(columns::indexOf).max().orElseThrow();
+        boolean[] isLong = longColumns(table);
+        @Nullable VectorBuilder[] keyBuilders = new VectorBuilder[leading];
+        table.keyColumns().forEach(key -> keyBuilders[columns.indexOf(key)] = VectorBuilder.of(key.type(), rows));
+        byte[][] arrays = pages.stream().map(ByteOutput::array).toArray(byte[][]::new);
+        int[] pageOf = new int[rows];
+        int[] offsets = new int[rows];
         long[] sequences = new long[rows];
         int[] operations = new int[rows];
         RowReader reader = new RowReader();
-        int row = 0;
-        for (ByteOutput page : pages) {
-            ByteInput in = new ByteInput("A buffered change", page.array(), 0, page.size());
+        for (int page = 0, row = 0; page < arrays.length; page++) {
+            ByteInput in = new ByteInput(
+                    "A buffered change", arrays[page], 0, pages.get(page).size());
             for (; in.remaining() > 0; row++) {
                 operations[row] = in.readByte();
                 sequences[row] = in.readVarLong();
-                decodeRow(
-                        reader.begin(page.array(), in.skip(in.readVarInt()), builders.length), page.array(), builders);
+                pageOf[row] = page;
+                offsets[row] = in.skip(in.readVarInt());
+                readKey(reader.begin(arrays[page], offsets[row], isLong.length), arrays[page], isLong, keyBuilders);
             }
         }
-        return new Decoded(
-                Arrays.stream(builders).map(VectorBuilder::build).toList(),
-                LongVector.of(sequences),
-                ChangeColumns.operations(operations));
+        Keys keys = KeyEncoding.of(table)
+                .keysOfColumns(column -> requireNonNull(keyBuilders[column]).build());
+        return new Located(arrays, pageOf, offsets, sequences, ChangeColumns.operations(operations), keys);
     }
 
-    private static void decodeRow(RowReader reader, byte[] page, VectorBuilder[] builders) {
-        for (VectorBuilder builder : builders) {
+    static boolean[] longColumns(TableSchema table) {
+        return Booleans.toArray(
+                Lists.transform(table.columns(), column -> column.type().isLong()));
+    }
+
+    private static void readKey(RowReader reader, byte[] page, boolean[] isLong, @Nullable VectorBuilder[] builders) {
+        for (int column = 0; column < builders.length; column++) {
+            VectorBuilder builder = builders[column];
             if (reader.nextIsNull()) {
-                builder.addNull();
-            } else if (builder instanceof LongVector.Builder longs) {
-                longs.add(reader.readLong());
+                checkArgument(builder == null, "A key column holds NULL");
+            } else if (isLong[column]) {
+                long value = reader.readLong();
+                if (builder instanceof LongVector.Builder longs) {
+                    longs.add(value);
+                }
             } else {
                 int length = reader.readBytes();
-                ((BytesVector.Builder) builder).add(page, reader.bytesOffset(), length);
+                if (builder instanceof BytesVector.Builder bytes) {
+                    bytes.add(page, reader.bytesOffset(), length);
+                }
+            }
+        }
+    }
+
+    /** Gives the writer one row's values for the table's own columns. */
+    static void copy(RowReader reader, byte[] page, boolean[] isLong, ParquetWriter writer) {
+        for (int column = 0; column < isLong.length; column++) {
+            if (reader.nextIsNull()) {
+                writer.addNull(column);
+            } else if (isLong[column]) {
+                writer.add(column, reader.readLong());
+            } else {
+                int length = reader.readBytes();
+                writer.add(column, page, reader.bytesOffset(), length);
             }
         }
     }

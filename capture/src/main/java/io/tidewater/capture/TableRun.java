@@ -1,24 +1,20 @@
 package io.tidewater.capture;
 
 import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyOrder;
-import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.SortedChanges;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.row.RowReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.BytesVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to one table in commit order, under one schema and with no truncation between: at most two segments. */
@@ -60,23 +56,14 @@ final class TableRun implements ChangeBuffer.Part {
 
     /** Uses the run up. Rewrites come first, so that nobody looks for their keys among the inserts. */
     List<Encoded> encode() {
-        RowRecords.Decoded decoded = RowRecords.decode(table, pages, rows);
+        RowRecords.Located located = RowRecords.locate(table, pages, rows);
         pages.clear();
-        List<Column> columns = new ArrayList<>(table.columns());
-        List<ColumnVector> vectors = new ArrayList<>(decoded.columns());
-        if (!commits.isEmpty()) {
-            columns.addAll(List.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME));
-            vectors.addAll(List.of(perCommit(Commit::position), perCommit(Commit::timeMicros)));
-        }
-        columns.addAll(List.of(ChangeColumns.SEQUENCE, ChangeColumns.OPERATION));
-        vectors.addAll(List.of(decoded.sequences(), decoded.operations()));
-        RowBlock block = new RowBlock(vectors);
-
         // The sort is stable, which leaves the changes of one key in the order of position and sequence.
-        Keys keys = KeyEncoding.of(table).keys(block);
-        int[] order = KeyOrder.sort(keys);
-        SortedChanges sorted =
-                new SortedChanges(keys.take(order), decoded.operations().take(order));
+        int[] order = KeyOrder.sort(located.keys());
+        SortedChanges sorted = new SortedChanges(
+                located.keys().take(order), located.operations().take(order));
+        Commit[] commitOf = new Commit[commits.isEmpty() ? 0 : rows];
+        commits.forEach(span -> Arrays.fill(commitOf, span.firstRow(), span.endRow(), span.commit()));
         List<Encoded> segments = new ArrayList<>();
         for (Segment.Kind kind : List.of(Segment.Kind.REWRITES, Segment.Kind.INSERTS)) {
             int[] picked = sorted.rowsOf(kind);
@@ -84,28 +71,35 @@ final class TableRun implements ChangeBuffer.Part {
                 Arrays.setAll(picked, i -> order[picked[i]]);
                 segments.add(new Encoded(
                         kind,
-                        write(columns, block, picked),
+                        write(located, commitOf, picked),
                         kind == Segment.Kind.INSERTS ? 0 : sorted.deadRows().count()));
             }
         }
         return segments;
     }
 
-    /** Gathers a row group at a time, which stays in the processor's cache while it is encoded. */
-    private EncodedFile write(List<Column> columns, RowBlock block, int[] picked) {
+    private EncodedFile write(RowRecords.Located located, Commit[] commitOf, int[] picked) {
+        List<Column> columns = new ArrayList<>(table.columns());
+        if (!commits.isEmpty()) {
+            columns.addAll(List.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME));
+        }
+        columns.addAll(List.of(ChangeColumns.SEQUENCE, ChangeColumns.OPERATION));
         ParquetWriter writer = new ParquetWriter(columns, table.keyColumnIds());
-        for (int from = 0; from < picked.length; from += ParquetWriter.ROW_GROUP_ROWS) {
-            writer.append(block.take(
-                    Arrays.copyOfRange(picked, from, Math.min(picked.length, from + ParquetWriter.ROW_GROUP_ROWS))));
+        boolean[] isLong = RowRecords.longColumns(table);
+        BytesVector operations = located.operations();
+        RowReader reader = new RowReader();
+        for (int row : picked) {
+            byte[] page = located.pages()[located.pageOf()[row]];
+            RowRecords.copy(reader.begin(page, located.offsets()[row], isLong.length), page, isLong, writer);
+            int column = isLong.length;
+            if (commitOf.length > 0) {
+                writer.add(column++, commitOf[row].position());
+                writer.add(column++, commitOf[row].timeMicros());
+            }
+            writer.add(column++, located.sequences()[row]);
+            writer.add(column, operations.data(), operations.start(row), operations.length(row));
+            writer.endRow();
         }
         return writer.finish();
-    }
-
-    private LongVector perCommit(ToLongFunction<Commit> field) {
-        long[] values = new long[rows];
-        for (CommitRows span : commits) {
-            Arrays.fill(values, span.firstRow(), span.endRow(), field.applyAsLong(span.commit()));
-        }
-        return LongVector.of(values);
     }
 }

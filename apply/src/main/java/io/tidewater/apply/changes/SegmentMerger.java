@@ -13,7 +13,6 @@ import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyMerge;
-import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.SortedChanges;
@@ -29,6 +28,7 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -165,23 +165,19 @@ public final class SegmentMerger {
 
         boolean continued = false;
         while (blocks.hasNext()) {
-            RowBlock block = requireNonNull(blocks.next());
-            Keys blockKeys = encoding.keys(block);
-            int last = block.size() - 1;
+            KeyMerge.Merged block = requireNonNull(blocks.next());
+            int last = block.keys().size() - 1;
             boolean continues = blocks.hasNext()
-                    && blockKeys.compare(
-                                    last,
-                                    encoding.keys(requireNonNull(blocks.peek()).slice(0, 1)),
-                                    0)
-                            == 0;
-            int[] plain =
-                    new SortedChanges(blockKeys, (BytesVector) block.columns().getLast()).rowsOf(Segment.Kind.INSERTS);
+                    && block.keys().compare(last, requireNonNull(blocks.peek()).keys(), 0) == 0;
+            int[] plain = new SortedChanges(
+                            block.keys(), (BytesVector) block.rows().column(columns.size() - 1))
+                    .rowsOf(Segment.Kind.INSERTS);
             // An insert at the block's edge is not its key's only change if the next block has the key too.
             int from = continued && plain.length > 0 && plain[0] == 0 ? 1 : 0;
             int to = continues && plain.length > from && plain[plain.length - 1] == last
                     ? plain.length - 1
                     : plain.length;
-            split(block, Arrays.copyOfRange(plain, from, to), inserts, rewrites);
+            split(block.rows(), Arrays.copyOfRange(plain, from, to), inserts, rewrites);
             continued = continues;
         }
         inserts.endFile();
@@ -207,7 +203,7 @@ public final class SegmentMerger {
                 });
     }
 
-    private static void split(RowBlock block, int[] plainInserts, RollingWriter inserts, RollingWriter rewrites) {
+    private static void split(RowPicks block, int[] plainInserts, RollingWriter inserts, RollingWriter rewrites) {
         if (plainInserts.length == block.size()) {
             inserts.append(block);
         } else if (plainInserts.length == 0) {

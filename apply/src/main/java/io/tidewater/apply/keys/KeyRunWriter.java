@@ -65,7 +65,7 @@ public final class KeyRunWriter {
         List<RowBlock> waiting = new ArrayList<>();
         int spans = 0;
         for (KeyMerge merge = new KeyMerge(KeyPage::keys, streams); merge.hasNext(); ) {
-            waiting.add(requireNonNull(merge.next()));
+            waiting.add(requireNonNull(merge.next()).rows().block());
             spans += waiting.getLast().size();
             if (spans >= PAGE_SPANS || !merge.hasNext()) {
                 RowBlock block = RowBlock.concat(waiting);

@@ -59,7 +59,7 @@ record Rewrite(TableSchema table, List<TargetFile> inputs) {
                         file -> liveRows(files.open(file.file()), vectors.mask(file.deletes())))))
                 .toList();
         return bench.merge(inputs.stream().map(TargetFile::file), () -> {
-            new KeyMerge(KeyEncoding.of(table)::keys, streams).forEachRemaining(writer::append);
+            new KeyMerge(KeyEncoding.of(table)::keys, streams).forEachRemaining(merged -> writer.append(merged.rows()));
             writer.endFile();
             return new Result(this, placed);
         });

@@ -3,12 +3,12 @@ package io.tidewater.apply.work;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.RowPicks;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes sorted blocks as a series of files of bounded size. */
+/** Writes sorted rows as a series of files of bounded size. */
 public final class RollingWriter {
     /** Rows that compress to almost nothing must not make a file whose keys fill the heap. */
     private static final int LEAST_BYTES_PER_ROW = 8;
@@ -26,14 +26,14 @@ public final class RollingWriter {
         this.files = files;
     }
 
-    public void append(RowBlock block) {
-        if (block.size() == 0) {
+    public void append(RowPicks rows) {
+        if (rows.size() == 0) {
             return;
         }
         if (writer == null) {
             writer = new ParquetWriter(columns, keyColumnIds);
         }
-        writer.append(block);
+        writer.append(rows);
         if (writer.estimatedBytes() >= fileBytes || writer.rows() >= fileBytes / LEAST_BYTES_PER_ROW) {
             endFile();
         }

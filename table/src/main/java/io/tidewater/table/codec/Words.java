@@ -3,6 +3,7 @@ package io.tidewater.table.codec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Unaligned access to the numbers in a byte array, and a hash built on it. */
 public final class Words {
@@ -51,14 +52,48 @@ public final class Words {
         for (; at + Long.BYTES <= to; at += Long.BYTES) {
             hash = mix(hash ^ littleLong(bytes, at));
         }
-        long tail = 0;
-        if (at + Long.BYTES <= bytes.length) {
-            tail = littleLong(bytes, at) & ((1L << ((to - at) * Byte.SIZE)) - 1);
-        } else {
-            for (int shift = 0; at < to; at++, shift += Byte.SIZE) {
-                tail |= (bytes[at] & 0xFFL) << shift;
-            }
+        return mix(hash ^ shortWord(bytes, at, to - at));
+    }
+
+    /** A hash for tables in memory, of which only the high bits are well mixed. */
+    public static long quickHash(byte[] bytes, int start, int length) {
+        if (length < Long.BYTES) {
+            return fold(length, shortWord(bytes, start, length));
         }
-        return mix(hash ^ tail);
+        long hash = length;
+        int last = start + length - Long.BYTES;
+        for (int at = start; at < last; at += Long.BYTES) {
+            hash = fold(hash, littleLong(bytes, at));
+        }
+        return fold(hash, littleLong(bytes, last));
+    }
+
+    /** For short strings this is several times as fast as {@link Arrays#equals}. */
+    public static boolean equal(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+        if (length < Long.BYTES) {
+            return shortWord(left, leftStart, length) == shortWord(right, rightStart, length);
+        }
+        int last = length - Long.BYTES;
+        long differences = littleLong(left, leftStart + last) ^ littleLong(right, rightStart + last);
+        for (int at = 0; at < last; at += Long.BYTES) {
+            differences |= littleLong(left, leftStart + at) ^ littleLong(right, rightStart + at);
+        }
+        return differences == 0;
+    }
+
+    private static long fold(long hash, long word) {
+        return (Long.rotateLeft(hash, 23) ^ word ^ (word >>> 29)) * 0x9E3779B97F4A7C15L;
+    }
+
+    /** Up to seven bytes as a little-endian number. */
+    private static long shortWord(byte[] bytes, int start, int length) {
+        if (start + Long.BYTES <= bytes.length) {
+            return littleLong(bytes, start) & ((1L << (length * Byte.SIZE)) - 1);
+        }
+        long word = 0;
+        for (int i = 0; i < length; i++) {
+            word |= (bytes[start + i] & 0xFFL) << (i * Byte.SIZE);
+        }
+        return word;
     }
 }

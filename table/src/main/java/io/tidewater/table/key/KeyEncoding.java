@@ -15,6 +15,7 @@ import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Turns key columns into bytes that sort as the columns do, and that stay the same when a column is widened. A long
@@ -45,7 +46,12 @@ public final class KeyEncoding {
     }
 
     public Keys keys(RowBlock block) {
-        return keys(Arrays.stream(indexes).mapToObj(block::column).toList());
+        return keysOfColumns(block::column);
+    }
+
+    /** Asks only for the key's columns, by their indexes. */
+    public Keys keysOfColumns(IntFunction<ColumnVector> columns) {
+        return keys(Arrays.stream(indexes).mapToObj(columns).toList());
     }
 
     /** From the key columns alone, in the key's order. */

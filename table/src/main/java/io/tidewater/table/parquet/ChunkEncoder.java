@@ -3,8 +3,6 @@ package io.tidewater.table.parquet;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.vector.Bits;
-import io.tidewater.table.vector.ColumnVector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -27,10 +25,10 @@ final class ChunkEncoder {
 
     private ChunkEncoder() {}
 
-    static Written write(Column column, boolean optional, ColumnVector vector, ByteOutput file) {
-        EncodedValues encoded = EncodedValues.of(column, vector);
+    static Written write(Column column, boolean optional, ChunkBuffer buffer, ByteOutput file) {
+        EncodedValues encoded = EncodedValues.of(column, buffer);
         EncodedValues.DictionaryPage dictionary = encoded.dictionary();
-        ByteOutput data = optional ? withLevels(vector, encoded.values()) : encoded.values();
+        ByteOutput data = optional ? withLevels(buffer, encoded.values()) : encoded.values();
         List<ByteOutput> raw = dictionary == null ? List.of(data) : List.of(dictionary.values(), data);
         List<ByteOutput> stored = sizeOf(raw) < MIN_COMPRESSED_BYTES
                 ? raw
@@ -48,7 +46,7 @@ final class ChunkEncoder {
         int dataPageOffset = file.size();
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
-                .setData_page_header(new DataPageHeader(vector.size(), encoded.encoding(), Encoding.RLE, Encoding.RLE));
+                .setData_page_header(new DataPageHeader(buffer.rows(), encoded.encoding(), Encoding.RLE, Encoding.RLE));
         writePage(header, data, stored.getLast(), file);
 
         int length = file.size() - offset;
@@ -63,18 +61,13 @@ final class ChunkEncoder {
         return new Written(chunk, encoded.encoding(), dataPageOffset, length + sizeOf(raw) - sizeOf(stored));
     }
 
-    private static ByteOutput withLevels(ColumnVector vector, ByteOutput values) {
-        ByteOutput page = new ByteOutput(values.size() + vector.size() / Byte.SIZE + 64);
+    private static ByteOutput withLevels(ChunkBuffer buffer, ByteOutput values) {
+        ByteOutput page = new ByteOutput(values.size() + buffer.rows() / Byte.SIZE + 64);
         page.writeInt(0);
-        long[] nulls = vector.nulls();
-        if (nulls == null) {
-            RunLengthCodec.writeRun(1, vector.size(), 1, page);
+        if (buffer.nullCount() == 0) {
+            RunLengthCodec.writeRun(1, buffer.rows(), 1, page);
         } else {
-            int[] levels = new int[vector.size()];
-            for (int row = 0; row < levels.length; row++) {
-                levels[row] = Bits.get(nulls, row) ? 0 : 1;
-            }
-            RunLengthCodec.encode(levels, 1, page);
+            RunLengthCodec.encode(buffer.levels(), 1, page);
         }
         Words.putLittleInt(page.array(), 0, page.size() - Integer.BYTES);
         page.write(values.array(), 0, values.size());

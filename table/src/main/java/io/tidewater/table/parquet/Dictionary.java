@@ -1,13 +1,11 @@
 package io.tidewater.table.parquet;
 
 import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.codec.Words;
-import io.tidewater.table.vector.BytesVector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column as codes for its distinct values. Building one gives up early when nearly all values differ.
+ * A column of numbers as codes for its distinct values. Building one gives up early when nearly all values differ.
  *
  * @param firstRows for each code, a row that has its value
  */
@@ -35,43 +33,14 @@ record Dictionary(int[] codes, int[] firstRows) {
         return builder.build(codes);
     }
 
-    static @Nullable Dictionary of(BytesVector values, int maxDistinct) {
-        Builder builder = new Builder(maxDistinct);
-        int[] codes = new int[values.size()];
-        // Values that came with a dictionary are hashed once an entry. Here 0 means not seen, so codes are offset by 1.
-        int[] codeOfEntry = values.codes() == null ? null : new int[values.entryCount()];
-        byte[] data = values.data();
-        for (int row = 0; row < codes.length; row++) {
-            int code = codeOfEntry == null ? -1 : codeOfEntry[values.entry(row)] - 1;
-            if (code < 0) {
-                int start = values.start(row);
-                int end = values.end(row);
-                int slot = builder.slotOf(Words.hash(data, start, end));
-                while ((code = builder.codeAt(slot)) >= 0
-                        && !Arrays.equals(
-                                data,
-                                start,
-                                end,
-                                data,
-                                values.start(builder.firstRows[code]),
-                                values.end(builder.firstRows[code]))) {
-                    slot = builder.next(slot);
-                }
-                if (code < 0 && (code = builder.add(slot, row)) < 0) {
-                    return null;
-                }
-                if (codeOfEntry != null) {
-                    codeOfEntry[values.entry(row)] = code + 1;
-                }
-            }
-            codes[row] = code;
-        }
-        return builder.build(codes);
+    /** Whether to give up when, after that many rows with that many distinct values, another new one comes. */
+    static boolean isHopeless(int distinct, int rows) {
+        return rows < SAMPLE_ROWS && distinct > MAX_DISTINCT_IN_SAMPLE;
     }
 
     /** The body of an {@code RLE_DICTIONARY} page. */
-    ByteOutput encodeCodes() {
-        int width = Math.max(1, BitPacking.widthOf(firstRows.length - 1L));
+    static ByteOutput encodeCodes(int[] codes, int distinct) {
+        int width = Math.max(1, BitPacking.widthOf(distinct - 1L));
         ByteOutput out = new ByteOutput(BitPacking.packedBytes(codes.length, width) + codes.length / 256 + 32);
         out.write(width);
         RunLengthCodec.encode(codes, width, out);
@@ -107,7 +76,7 @@ record Dictionary(int[] codes, int[] firstRows) {
 
         /** The new code, or a negative number to give up. */
         int add(int slot, int row) {
-            if (size == firstRows.length || (row < SAMPLE_ROWS && size > MAX_DISTINCT_IN_SAMPLE)) {
+            if (size == firstRows.length || isHopeless(size, row)) {
                 return -1;
             }
             firstRows[size] = row;

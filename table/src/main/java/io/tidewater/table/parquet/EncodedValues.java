@@ -3,9 +3,7 @@ package io.tidewater.table.parquet;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
@@ -20,20 +18,17 @@ record EncodedValues(
 
     record DictionaryPage(int size, ByteOutput values) {}
 
-    static EncodedValues of(Column column, ColumnVector vector) {
-        int nullCount = vector.nullCount();
-        if (nullCount == vector.size()) {
-            return new EncodedValues(
-                    Encoding.PLAIN, new ByteOutput(0), null, new ColumnStats(column.id(), nullCount, 0, null, null));
-        }
-        long[] nulls = vector.nulls();
-        return switch (nulls == null ? vector : vector.take(Bits.clearBits(nulls, vector.size()))) {
-            case LongVector longs -> ofLongs(column, longs, nullCount);
-            case BytesVector bytes -> ofBytes(column, bytes, nullCount);
-        };
+    static EncodedValues of(Column column, ChunkBuffer buffer) {
+        return buffer.nullCount() < buffer.rows()
+                ? buffer.encode(column)
+                : new EncodedValues(
+                        Encoding.PLAIN,
+                        new ByteOutput(0),
+                        null,
+                        new ColumnStats(column.id(), buffer.rows(), 0, null, null));
     }
 
-    private static EncodedValues ofLongs(Column column, LongVector vector, int nullCount) {
+    static EncodedValues ofLongs(Column column, LongVector vector, int nullCount) {
         PhysicalType type = PhysicalType.of(column.type());
         long[] values = vector.values();
         ColumnStats stats = Bounds.of(column, values, nullCount);
@@ -53,8 +48,8 @@ record EncodedValues(
             Dictionary dictionary =
                     Dictionary.of(values, Math.min(values.length / 2, direct.size() / DICTIONARY_BYTES_PER_NUMBER));
             if (dictionary != null) {
-                ByteOutput codes = dictionary.encodeCodes();
                 int size = dictionary.firstRows().length;
+                ByteOutput codes = Dictionary.encodeCodes(dictionary.codes(), size);
                 if (codes.size() + size * DICTIONARY_BYTES_PER_NUMBER < direct.size()) {
                     ByteOutput entries = new ByteOutput(size * Long.BYTES);
                     PlainCodec.encode(vector.take(dictionary.firstRows()).values(), type, entries);
@@ -65,24 +60,28 @@ record EncodedValues(
         return new EncodedValues(delta ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN, direct, null, stats);
     }
 
-    private static EncodedValues ofBytes(Column column, BytesVector values, int nullCount) {
+    /** @param distinct whether the vector's entries all differ */
+    static EncodedValues ofBytes(Column column, BytesVector values, boolean distinct, int nullCount) {
         PhysicalType type = PhysicalType.of(column.type());
-        Dictionary dictionary = values.size() < MIN_DICTIONARY_ROWS ? null : Dictionary.of(values, values.size() / 2);
-        BytesVector written = dictionary == null ? values : values.take(dictionary.firstRows());
-        ColumnStats stats = Bounds.of(column, written, nullCount);
+        BytesVector entries = new BytesVector(values.data(), values.offsets(), null, null);
+        ColumnStats stats = Bounds.of(column, entries, nullCount);
+        int[] codes = distinct && values.size() >= MIN_DICTIONARY_ROWS && entries.size() <= values.size() / 2
+                ? values.codes()
+                : null;
+        BytesVector written = codes == null ? values : entries;
         ByteOutput out =
                 new ByteOutput(Math.toIntExact(written.valueBytes(0, written.size()) + 4L * written.size() + 32));
-        if (dictionary == null && type == PhysicalType.BYTE_ARRAY) {
+        if (codes == null && type == PhysicalType.BYTE_ARRAY) {
             PlainCodec.encodeDeltaLength(written, out);
             return new EncodedValues(Encoding.DELTA_LENGTH_BYTE_ARRAY, out, null, stats);
         }
         PlainCodec.encode(written, type, out);
-        return dictionary == null
+        return codes == null
                 ? new EncodedValues(Encoding.PLAIN, out, null, stats)
                 : new EncodedValues(
                         Encoding.RLE_DICTIONARY,
-                        dictionary.encodeCodes(),
-                        new DictionaryPage(written.size(), out),
+                        Dictionary.encodeCodes(codes, entries.size()),
+                        new DictionaryPage(entries.size(), out),
                         stats);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.table.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidewater.table.codec.ByteOutput;
@@ -8,15 +10,14 @@ import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Builds one file in memory from blocks of any size, which together must be sorted by key. Only the key's columns are
+ * Builds one file in memory from blocks of any size or from single rows, which together must be sorted by key. Only the key's columns are
  * required, because a delete is NULL in the others.
  */
 public final class ParquetWriter {
@@ -33,7 +34,7 @@ public final class ParquetWriter {
     private final StandardFooter footer;
     private final ByteOutput file = new ByteOutput(4096);
     private final List<RowGroup> groups = new ArrayList<>();
-    private final List<RowBlock> buffered = new ArrayList<>();
+    private final ChunkBuffer[] buffers;
     private int bufferedRows;
     private long bufferedStringBytes;
     private int writtenRows;
@@ -45,6 +46,9 @@ public final class ParquetWriter {
         this.keyColumnIds = List.copyOf(keyColumnIds);
         this.keyEncoding = new KeyEncoding(columns, keyColumnIds);
         this.footer = new StandardFooter(columns, keyColumnIds);
+        this.buffers = columns.stream()
+                .map(column -> column.type().isLong() ? new LongChunkBuffer() : new BytesChunkBuffer())
+                .toArray(ChunkBuffer[]::new);
         file.write(MAGIC);
     }
 
@@ -59,23 +63,44 @@ public final class ParquetWriter {
 
     /** The block holds the writer's columns, in their order. */
     public ParquetWriter append(RowBlock block) {
-        checkShape(block);
-        for (int from = 0; from < block.size(); ) {
-            int to = Math.min(block.size(), from + ROW_GROUP_ROWS - bufferedRows);
-            long bytes = stringBytes(block, from, to);
+        return append(RowPicks.of(block));
+    }
+
+    public ParquetWriter append(RowPicks picks) {
+        picks.blocks().forEach(this::checkShape);
+        for (int from = 0; from < picks.size(); ) {
+            int to = Math.min(picks.size(), from + ROW_GROUP_ROWS - bufferedRows);
+            long bytes = stringBytes(picks, from, to);
             while (to - from > 1 && bufferedStringBytes + bytes > ROW_GROUP_STRING_BYTES) {
                 to = (from + to) >>> 1;
-                bytes = stringBytes(block, from, to);
+                bytes = stringBytes(picks, from, to);
             }
-            buffered.add(block.slice(from, to));
-            bufferedRows += to - from;
+            for (int column = 0; column < buffers.length; column++) {
+                buffers[column].add(picks, column, from, to);
+            }
             bufferedStringBytes += bytes;
-            if (bufferedRows == ROW_GROUP_ROWS || bufferedStringBytes >= ROW_GROUP_STRING_BYTES) {
-                writeRowGroup();
-            }
+            endRows(to - from);
             from = to;
         }
         return this;
+    }
+
+    /** A single row takes one {@code add} for each column, and then {@link #endRow}. */
+    public void add(int column, long value) {
+        ((LongChunkBuffer) buffers[column]).add(value);
+    }
+
+    public void add(int column, byte[] source, int start, int length) {
+        ((BytesChunkBuffer) buffers[column]).add(source, start, length);
+        bufferedStringBytes += length;
+    }
+
+    public void addNull(int column) {
+        buffers[column].addNull();
+    }
+
+    public void endRow() {
+        endRows(1);
     }
 
     public EncodedFile finish() {
@@ -105,26 +130,32 @@ public final class ParquetWriter {
                         fileStats()));
     }
 
+    private void endRows(int count) {
+        bufferedRows += count;
+        if (bufferedRows == ROW_GROUP_ROWS || bufferedStringBytes >= ROW_GROUP_STRING_BYTES) {
+            writeRowGroup();
+        }
+    }
+
     private void writeRowGroup() {
-        RowBlock block = RowBlock.concat(buffered);
-        Keys keys = keyEncoding.keys(block);
-        checkSorted(keys);
+        KeyRange keys = checkedKeys();
         List<ChunkEncoder.Written> chunks = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             Column column = columns.get(i);
-            chunks.add(ChunkEncoder.write(column, !keyColumnIds.contains(column.id()), block.column(i), file));
+            checkState(buffers[i].rows() == bufferedRows, "A row lacks the column %s", column.name());
+            chunks.add(ChunkEncoder.write(column, !keyColumnIds.contains(column.id()), buffers[i], file));
+            buffers[i].clear();
         }
         footer.addRowGroup(bufferedRows, chunks);
         groups.add(new RowGroup(
                 groups.size(),
                 writtenRows,
                 bufferedRows,
-                KeyRange.of(keys),
+                keys,
                 chunks.stream().map(ChunkEncoder.Written::chunk).toList()));
         writtenRows += bufferedRows;
         largestGroupBytes =
                 Math.max(largestGroupBytes, bufferedStringBytes + (long) Long.BYTES * bufferedRows * columns.size());
-        buffered.clear();
         bufferedRows = 0;
         bufferedStringBytes = 0;
     }
@@ -143,7 +174,11 @@ public final class ParquetWriter {
     }
 
     /** Rows out of order would escape their masks without a sign, so they never reach a file. */
-    private void checkSorted(Keys keys) {
+    private KeyRange checkedKeys() {
+        Keys keys = keyEncoding.keysOfColumns(column -> {
+            checkArgument(buffers[column].nullCount() == 0, "A key column holds NULL");
+            return buffers[column].values();
+        });
         boolean sorted = keys.compare(0, lastKey) >= 0;
         for (int row = 1; row < keys.size(); row++) {
             sorted &= keys.compare(row - 1, keys, row) <= 0;
@@ -152,6 +187,7 @@ public final class ParquetWriter {
             throw new IllegalArgumentException("The rows of a file must be sorted by key");
         }
         lastKey = keys.key(keys.size() - 1);
+        return KeyRange.of(keys);
     }
 
     private void checkShape(RowBlock block) {
@@ -164,11 +200,11 @@ public final class ParquetWriter {
         }
     }
 
-    private static long stringBytes(RowBlock block, int from, int to) {
+    private long stringBytes(RowPicks picks, int from, int to) {
         long total = 0;
-        for (ColumnVector column : block.columns()) {
-            if (column instanceof BytesVector bytes) {
-                total += bytes.valueBytes(from, to);
+        for (int column = 0; column < buffers.length; column++) {
+            if (buffers[column] instanceof BytesChunkBuffer) {
+                total += picks.valueBytes(column, from, to);
             }
         }
         return total;

@@ -1,5 +1,6 @@
 package io.tidewater.table.row;
 
+import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import java.util.Arrays;
@@ -55,7 +56,21 @@ public final class RowReader {
         return new Value.OfBytes(Arrays.copyOfRange(buffer, bytesOffset, bytesOffset + count));
     }
 
+    /** A loop would mispredict the end of nearly every number, so all bytes are taken at once. */
     private long varint() {
+        long word = cursor + Long.BYTES <= buffer.length ? Words.littleLong(buffer, cursor) : -1;
+        long ends = ~word & 0x8080808080808080L;
+        if (ends == 0) {
+            return longVarint();
+        }
+        cursor += (Long.numberOfTrailingZeros(ends) + 1) >>> 3;
+        word &= ends ^ (ends - 1);
+        word = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+        word = (word & 0x00003FFF00003FFFL) | ((word & 0x3FFF00003FFF0000L) >>> 2);
+        return (word & 0x0FFFFFFFL) | ((word & 0x0FFFFFFF00000000L) >>> 4);
+    }
+
+    private long longVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = buffer[cursor++];

@@ -23,6 +23,16 @@ public abstract sealed class VectorBuilder permits LongVector.Builder, BytesVect
         }
     }
 
+    final void addFrom(ColumnVector vector, int row) {
+        if (vector.isNull(row)) {
+            addNull();
+        } else if (vector instanceof BytesVector bytes) {
+            ((BytesVector.Builder) this).add(bytes.data(), bytes.start(row), bytes.length(row));
+        } else {
+            ((LongVector.Builder) this).add(((LongVector) vector).get(row));
+        }
+    }
+
     public final int size() {
         return size;
     }

@@ -133,7 +133,8 @@ class KeysTest {
                     .iterator());
         }
         List<RowBlock> merged = new ArrayList<>();
-        new KeyMerge(sample.encoding()::keys, streams).forEachRemaining(merged::add);
+        new KeyMerge(sample.encoding()::keys, streams)
+                .forEachRemaining(next -> merged.add(next.rows().block()));
 
         assertThat(((LongVector) RowBlock.concat(merged).columns().getLast()).values())
                 .isEqualTo(Arrays.stream(sample.sorted(IntStream.range(0, size)))
