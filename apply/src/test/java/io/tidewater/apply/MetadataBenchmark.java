@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.apply.work.Limits;
-import io.tidewater.apply.work.Workbench;
+import io.tidewater.base.Environment;
 import io.tidewater.table.key.Key;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
@@ -36,7 +36,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -77,29 +76,34 @@ final class MetadataBenchmark {
         nanos.forEach((duty, total) -> System.out.printf("%s %.1f ms, ", duty, total / 1e6 / ROUNDS));
         System.out.println("a round");
 
-        AtomicLong requests = new AtomicLong();
-        mirror.store.follow((_, _) -> {
-            requests.incrementAndGet();
-            return FaultyStore.Fault.NONE;
-        });
+        int checkpointBytes = CheckpointCodec.encode(mirror.state()).length;
+        System.out.printf("checkpoint %.1f MB%n", checkpointBytes / 1e6);
+        timeStart(mirror);
+        // As many entries as can follow a checkpoint before the next one is written.
+        for (int entry = 0; entry < Math.max(64, checkpointBytes >> 16); entry++) {
+            mirror.clock.sleep(mirror.worker.step(Duty.LEAD));
+        }
+        timeStart(mirror);
+    }
+
+    private static void timeStart(TestMirror mirror) {
+        S3Delays delays = new S3Delays();
         long heap = usedHeap();
         long start = System.nanoTime();
-        MirrorState state = new VersionReader(mirror.clock, mirror.store, Batches.MIRROR).poll();
-        long loaded = System.nanoTime();
+        MirrorState state =
+                new VersionReader(Environment.SYSTEM, new FaultyStore(mirror.objects, delays), Batches.MIRROR).poll();
         System.out.printf(
-                "cold start %.0f ms, %d requests, %d MB of heap; ",
-                (loaded - start) / 1e6, requests.get(), (usedHeap() - heap) >> 20);
-        System.out.printf("checkpoint %.1f MB%n", CheckpointCodec.encode(state).length / 1e6);
+                "cold start %d entries after a checkpoint: %.1f s, %d requests, %d MB of heap%n",
+                state.version() - state.checkpoint().version(),
+                (System.nanoTime() - start) / 1e9,
+                delays.requests.sum(),
+                (usedHeap() - heap) >> 20);
         checkState(state.version() == mirror.state().version(), "The reader stopped short");
     }
 
     private static void addHistory(TestMirror mirror, int tables, int targetFiles, int feedFiles) {
         Random random = new Random(1);
-        Workbench bench = new Workbench(mirror.clock, mirror.store, mirror.options.limits());
-        VersionReader reader = new VersionReader(mirror.clock, mirror.store, Batches.MIRROR);
-        reader.poll();
-        Committer committer =
-                Committer.takeOver(bench, mirror.options.name(), reader).orElseThrow();
+        Committer committer = mirror.takeOver();
         Map<Integer, List<Step>> feeds = new TreeMap<>();
         List<Change> changes = new ArrayList<>();
         for (int i = 0; i < Math.max(targetFiles, feedFiles); i++) {

@@ -1,6 +1,8 @@
 package io.tidewater.apply;
 
+import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Column;
@@ -8,6 +10,7 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.VersionReader;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.MemoryStore;
@@ -49,6 +52,14 @@ final class TestMirror {
     void restart() {
         worker = new ApplyWorker(clock, store, options);
         worker.step(Duty.LEAD);
+    }
+
+    /** Fences the node, so that the caller can write versions of its own. */
+    Committer takeOver() {
+        VersionReader reader = new VersionReader(clock, store, Batches.MIRROR);
+        reader.poll();
+        return Committer.takeOver(new Workbench(clock, store, options.limits()), options.name(), reader)
+                .orElseThrow();
     }
 
     MirrorState state() {
