@@ -67,13 +67,20 @@ public final class Chain {
         return read(first, limit, 1);
     }
 
+    /** Like {@link #read}, for slots that are known to have been written. They are fetched all at once. */
+    public List<Entry> readWritten(long first, int count) {
+        return read(first, count, count);
+    }
+
     private List<Entry> read(long first, int limit, int firstWave) {
         List<Entry> entries = new ArrayList<>();
         // A reader that keeps up pays for one absent slot; one far behind soon fetches many at once.
         boolean more = true;
         while (more && entries.size() < limit) {
             long next = first + entries.size();
-            int width = Math.min(Math.clamp(entries.size(), firstWave, PARALLEL_REQUESTS), limit - entries.size());
+            int width = Math.min(
+                    entries.isEmpty() ? firstWave : Math.min(entries.size(), PARALLEL_REQUESTS),
+                    limit - entries.size());
             List<Optional<Entry>> wave = environment.inParallel(
                     LongStream.range(next, next + width).boxed().toList(), this::peek);
             wave.stream()

@@ -3,6 +3,7 @@ package io.tidewater.apply.keys;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
@@ -21,18 +22,24 @@ import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.Mask;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The keys of files by row group, as far as they fit. What is missing costs one request for each group. */
 public final class KeyCache {
+    private static final int CACHED_PER_TASK = 8;
+    private static final int DECODED_INDEX_FACTOR = 8;
+
     private sealed interface Name {
         Extent extent();
     }
@@ -162,8 +169,57 @@ public final class KeyCache {
                 .flatMap(directory -> directory.pages().stream());
     }
 
-    List<KeyPage> pages(List<KeyPage.Place> places) {
-        return load(places, place -> new PageAt(place.extent()), KeyPage.class, place -> {
+    /** Gives what the function makes of each page, in no order. */
+    <R> List<R> withPages(List<KeyPage.Place> places, Function<KeyPage, R> use) {
+        return visit(
+                places,
+                place -> new PageAt(place.extent()),
+                place -> place.extent().length(),
+                place -> use.apply(page(place)));
+    }
+
+    /** The row groups of the file, in order. */
+    public List<Group> groups(TableSchema table, DataFile file) {
+        FileIndex index = held(new GroupsOf(Inputs.extent(file)), FileIndex.class)
+                .orElseGet(() -> remember(table, file, FileIndex.read(file, source(file))));
+        return index.rowGroups().stream().map(rows -> new Group(file, rows)).toList();
+    }
+
+    /** The row groups of the files that pass the test, in no order. Nothing is kept of the others but in the cache. */
+    List<Group> groups(TableSchema table, List<DataFile> files, Predicate<Group> test) {
+        return visit(
+                        files,
+                        file -> new GroupsOf(Inputs.extent(file)),
+                        file -> (long) DECODED_INDEX_FACTOR * file.indexLength(),
+                        file -> groups(table, file).stream().filter(test).toList())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Gives what the function makes of each group's keys, in no order. */
+    <R> List<R> withSpans(TableSchema table, List<Group> groups, BiFunction<Group, KeySpans, R> use) {
+        return visit(groups, KeyCache::name, KeyCache::keyBytes, group -> use.apply(group, spans(table, group)));
+    }
+
+    /** The keys of each group. They are fetched a wave at a time, as the iterator is read. */
+    public Iterator<KeySpans> spans(TableSchema table, List<Group> groups) {
+        return Iterators.concat(Iterators.transform(
+                Tiers.within(bench.limits().taskBytes(), groups, KeyCache::keyBytes)
+                        .iterator(),
+                wave -> load(wave, KeyCache::name, KeySpans.class, group -> spans(table, group))
+                        .iterator()));
+    }
+
+    private KeySpans spans(TableSchema table, Group group) {
+        return held(name(group), KeySpans.class).orElseGet(() -> {
+            groupsRead.increment();
+            return remember(group, group.rows().readKeys(source(group.file()), table));
+        });
+    }
+
+    private KeyPage page(KeyPage.Place place) {
+        return held(new PageAt(place.extent()), KeyPage.class).orElseGet(() -> {
             groupsRead.increment();
             KeyPage page = KeyPage.decode(place.extent().read(bench.environment(), bench.store()));
             cache.put(new PageAt(place.extent()), new Held(page, page.retainedBytes()));
@@ -171,43 +227,32 @@ public final class KeyCache {
         });
     }
 
-    /** The row groups of the files, in order. */
-    public Stream<Group> groups(TableSchema table, List<DataFile> files) {
-        List<FileIndex> indexes = load(
-                files,
-                file -> new GroupsOf(Inputs.extent(file)),
-                FileIndex.class,
-                file -> remember(table, file, FileIndex.read(file, source(file))));
-        return IntStream.range(0, files.size())
-                .boxed()
-                .flatMap(i -> indexes.get(i).rowGroups().stream().map(rows -> new Group(files.get(i), rows)));
+    private static long keyBytes(Group group) {
+        return group.file().groupBytes() / 2;
     }
 
-    /** The keys of each group. They are fetched a wave at a time, as the iterator is read. */
-    public Iterator<KeySpans> spans(TableSchema table, List<Group> groups) {
-        return Iterators.concat(Iterators.transform(
-                waves(groups).iterator(), wave -> spansOfWave(table, wave).iterator()));
-    }
-
-    /** Cuts the groups into lists whose keys fit in memory together. */
-    List<List<Group>> waves(List<Group> groups) {
-        return Tiers.within(
-                bench.limits().taskBytes(), groups, group -> group.file().groupBytes() / 2);
-    }
-
-    List<KeySpans> spansOfWave(TableSchema table, List<Group> wave) {
-        return load(wave, KeyCache::name, KeySpans.class, group -> {
-            groupsRead.increment();
-            return remember(group, group.rows().readKeys(source(group.file()), table));
-        });
+    /**
+     * Runs a task that loads what it needs for each item. Those whose needs are cached go first, before the others' reads
+     * can evict them. No read waits for another, and what it has loaded is free once its task ends.
+     */
+    private <T, R> List<R> visit(List<T> items, Function<T, Name> name, ToLongFunction<T> bytes, Function<T, R> task) {
+        List<T> cached = new ArrayList<>();
+        List<T> missing = new ArrayList<>();
+        items.forEach(item -> (cache.asMap().containsKey(name.apply(item)) ? cached : missing).add(item));
+        List<R> results = new ArrayList<>();
+        bench.compute(
+                        Lists.partition(cached, CACHED_PER_TASK),
+                        some -> some.stream().map(task).toList())
+                .forEach(results::addAll);
+        results.addAll(
+                bench.lookUp(missing, missing.stream().mapToLong(bytes).max().orElse(0), task));
+        return results;
     }
 
     /** No lock is held while the store is asked, and threads are used only for what is missing. */
     private <T, V> List<V> load(List<T> wanted, Function<T, Name> name, Class<V> type, Function<T, V> read) {
-        List<Optional<V>> held = wanted.stream()
-                .map(item -> Optional.ofNullable(cache.getIfPresent(name.apply(item)))
-                        .map(found -> type.cast(found.value())))
-                .toList();
+        List<Optional<V>> held =
+                wanted.stream().map(item -> held(name.apply(item), type)).toList();
         Iterator<V> missing = bench.request(
                         IntStream.range(0, held.size())
                                 .filter(i -> held.get(i).isEmpty())
@@ -216,6 +261,10 @@ public final class KeyCache {
                         read)
                 .iterator();
         return held.stream().map(value -> value.orElseGet(missing::next)).toList();
+    }
+
+    private <V> Optional<V> held(Name name, Class<V> type) {
+        return Optional.ofNullable(cache.getIfPresent(name)).map(found -> type.cast(found.value()));
     }
 
     private FileIndex remember(TableSchema table, DataFile file, FileIndex index) {

@@ -83,8 +83,7 @@ public final class KeyRunWriter {
 
     private Iterator<KeyPage> pages(TableSchema table, List<TargetFile> run) {
         return Iterators.concat(Iterators.transform(run.iterator(), file -> {
-            List<List<KeyCache.Group>> waves =
-                    Lists.partition(cache.groups(table, List.of(file.file())).toList(), READ_AHEAD);
+            List<List<KeyCache.Group>> waves = Lists.partition(cache.groups(table, file.file()), READ_AHEAD);
             return Iterators.transform(
                     Iterators.concat(Iterators.transform(waves.iterator(), wave -> cache.spans(table, wave))),
                     spans -> KeyPage.of(spans, file.id()));

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -35,8 +34,8 @@ import org.roaringbitmap.RoaringBitmap;
  * one live row at most, so only the keys that are still missing go on to the key runs, largest first.
  */
 public final class RowFinder {
-    private static final int PAGES_AT_ONCE = 256;
-    private static final int GROUPS_PER_TASK = 8;
+    /** Bounds the row groups that are listed before any is read. */
+    private static final int FILES_AT_ONCE = 2048;
 
     /** The keys in some rows of a file, to be found in the files whose ids are below {@code beforeId}. */
     public record Sought(DataFile file, RoaringBitmap rows, long beforeId) {}
@@ -100,7 +99,7 @@ public final class RowFinder {
         List<Probes> batch = new ArrayList<>();
         long bytes = 0;
         for (Sought source : sought) {
-            List<KeyCache.Group> groups = cache.groups(table, List.of(source.file()))
+            List<KeyCache.Group> groups = cache.groups(table, source.file()).stream()
                     .filter(group -> source.rows()
                             .intersects(group.rows().firstRow(), group.rows().endRow()))
                     .toList();
@@ -131,7 +130,7 @@ public final class RowFinder {
         for (KeyRun run : directory.keyRuns()) {
             missing = withoutLive(missing, findings.hits);
             findings.hits.clear();
-            searchRun(run, missing, findings::add);
+            searchRun(run, missing, findings);
         }
     }
 
@@ -143,54 +142,44 @@ public final class RowFinder {
         Map<Extent, Long> ids = new HashMap<>();
         candidates.forEach(file -> ids.put(Inputs.extent(file.file()), file.id()));
         ToLongFunction<KeyCache.Group> fileId = group -> requireNonNull(ids.get(Inputs.extent(group.file())));
-        List<KeyCache.Group> groups = cache.groups(table, Lists.transform(candidates, TargetFile::file))
-                .filter(group ->
-                        mayMatch(batch, fileId.applyAsLong(group), group.rows().keys()))
-                .toList();
-        for (List<KeyCache.Group> wave : cache.waves(groups)) {
-            List<KeySpans> spans = cache.spansOfWave(table, wave);
-            List<Integer> indexes = IntStream.range(0, wave.size()).boxed().toList();
-            bench.compute(Lists.partition(indexes, GROUPS_PER_TASK), task -> {
-                        Findings part = new Findings(new TreeMap<>());
-                        for (int index : task) {
-                            long id = fileId.applyAsLong(wave.get(index));
-                            match(spans.get(index), _ -> id, batch, part::add);
-                        }
-                        return part;
+        for (List<DataFile> some : Lists.partition(Lists.transform(candidates, TargetFile::file), FILES_AT_ONCE)) {
+            List<KeyCache.Group> groups = cache.groups(
+                    table,
+                    some,
+                    group -> mayMatch(
+                            batch, fileId.applyAsLong(group), group.rows().keys()));
+            cache.withSpans(table, groups, (group, spans) -> {
+                        long id = fileId.applyAsLong(group);
+                        return match(spans, _ -> id, batch);
                     })
                     .forEach(findings::addAll);
         }
     }
 
-    private void searchRun(KeyRun run, List<Probes> batch, Consumer<Hit> note) {
+    private void searchRun(KeyRun run, List<Probes> batch, Findings findings) {
         List<KeyRun.Part> parts = run.parts().stream()
                 .filter(part -> mayMatch(batch, 0, part.keys()))
                 .toList();
-        for (List<KeyPage.Place> wave : Lists.partition(
-                cache.places(parts)
-                        .filter(place -> mayMatch(batch, 0, place.keys()))
-                        .toList(),
-                PAGES_AT_ONCE)) {
-            for (KeyPage page : cache.pages(wave)) {
-                match(page.spans(), span -> page.fileIds()[span], batch, hit -> {
-                    if (files.containsKey(hit.fileId())) {
-                        note.accept(hit);
-                    }
-                });
-            }
-        }
+        List<KeyPage.Place> places = cache.places(parts)
+                .filter(place -> mayMatch(batch, 0, place.keys()))
+                .toList();
+        cache.withPages(places, page -> match(page.spans(), span -> page.fileIds()[span], batch))
+                .forEach(findings::addAll);
     }
 
-    private static void match(KeySpans spans, IntToLongFunction fileOfSpan, List<Probes> batch, Consumer<Hit> note) {
+    private Findings match(KeySpans spans, IntToLongFunction fileOfSpan, List<Probes> batch) {
+        Findings findings = new Findings(new TreeMap<>());
         for (int i = 0; i < batch.size(); i++) {
             int index = i;
             spans.forEachMatch(batch.get(index).keys(), (span, row, probeRow, count) -> {
                 long id = fileOfSpan.applyAsLong(span);
-                if (id < batch.get(index).beforeId()) {
-                    note.accept(new Hit(id, row, index, probeRow, count));
+                // A key run outlives some of its files.
+                if (id < batch.get(index).beforeId() && (findings.rows.containsKey(id) || files.containsKey(id))) {
+                    findings.add(new Hit(id, row, index, probeRow, count));
                 }
             });
         }
+        return findings;
     }
 
     private List<Probes> withoutLive(List<Probes> batch, List<Hit> hits) {

@@ -1,6 +1,7 @@
 package io.tidewater.apply.tables;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -11,6 +12,7 @@ import io.tidewater.apply.commit.Draft;
 import io.tidewater.apply.keys.FileDirectory;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.RowFinder;
+import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Tiers;
@@ -49,6 +51,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Applier {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration STORE_DELETES_EVERY = Duration.ofMinutes(1);
+    private static final int VECTORS_AT_ONCE = 256;
 
     private record FileName(int tableId, long fileId) {}
 
@@ -197,22 +200,33 @@ public final class Applier {
         List<Change> changes = new ArrayList<>();
         try (Draft draft = committer.draft()) {
             Outputs outputs = new Outputs(bench, draft::nextKey);
-            for (FileName name : touched) {
-                TableState table = state.tables().get(name.tableId());
-                TargetFile file = table == null ? null : table.files().get(name.fileId());
-                if (file != null
-                        && file.deletes().recent().retainedBytes()
-                                >= bench.limits().recentDeleteBytes()) {
-                    Mask mask = vectors.mask(file.deletes());
+            List<FileName> large = touched.stream()
+                    .filter(name -> file(state, name)
+                            .filter(file -> file.deletes().recent().retainedBytes()
+                                    >= bench.limits().recentDeleteBytes())
+                            .isPresent())
+                    .toList();
+            for (List<FileName> names : Lists.partition(large, VECTORS_AT_ONCE)) {
+                Map<Long, Mask> masks = Masks.of(
+                        bench,
+                        vectors,
+                        Lists.transform(names, name -> file(state, name).orElseThrow()));
+                for (FileName name : names) {
+                    Mask mask = requireNonNull(masks.get(name.fileId()));
                     Deletes.Stored stored = new Deletes.Stored(outputs.add(Deletes.Stored.encode(mask)), mask.count());
                     vectors.remember(stored, mask);
-                    changes.add(new Change.DeletesStored(name.tableId(), file.id(), stored));
+                    changes.add(new Change.DeletesStored(name.tableId(), name.fileId(), stored));
                 }
             }
             outputs.finish();
             touched.clear();
             return committer.commit(_ -> changes);
         }
+    }
+
+    private static Optional<TargetFile> file(MirrorState state, FileName name) {
+        return Optional.ofNullable(state.tables().get(name.tableId()))
+                .map(table -> table.files().get(name.fileId()));
     }
 
     private boolean commit(Function<MirrorState, List<Change>> decide) {

@@ -18,7 +18,7 @@ public final class Masks {
                 .filter(file -> file.deletes().stored().isPresent())
                 .toList();
         Iterator<Mask> loaded =
-                bench.request(stored, file -> vectors.mask(file.deletes())).iterator();
+                bench.lookUp(stored, 0, file -> vectors.mask(file.deletes())).iterator();
         Map<Long, Mask> masks = new HashMap<>();
         files.forEach(file -> masks.put(
                 file.id(),

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The means of one apply node. */
 public final class Workbench {
     private static final int PARALLEL_REQUESTS = 48;
+    /** At S3's delays, about the 5,500 reads a second that it promises for one prefix. */
+    private static final int PARALLEL_LOOKUPS = 180;
 
     private final Environment environment;
     private final ObjectStore store;
@@ -61,6 +63,12 @@ public final class Workbench {
     /** The same for tasks that mostly wait for the store. */
     public <T, R> List<R> request(List<T> items, Function<T, R> task) {
         return run(items, task, PARALLEL_REQUESTS, environment.io());
+    }
+
+    /** The same for the many small reads of a lookup, each of which holds this much until it ends. */
+    public <T, R> List<R> lookUp(List<T> items, long bytesEach, Function<T, R> task) {
+        int width = Math.clamp(limits.taskBytes() / Math.max(1, bytesEach), 1, PARALLEL_LOOKUPS);
+        return run(items, task, width, environment.io());
     }
 
     public Optional<byte[]> get(String key) {

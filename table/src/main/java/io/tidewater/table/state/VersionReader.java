@@ -113,7 +113,7 @@ public final class VersionReader {
         return read(checkpoint).map(state -> {
             Loaded replayed = new Loaded(state, Optional.empty());
             for (long next; (next = replayed.state().version() + 1) <= last.slot(); ) {
-                List<Entry> entries = chain.read(next, (int) Math.min(ENTRIES_AT_ONCE, last.slot() - next + 1));
+                List<Entry> entries = chain.readWritten(next, (int) Math.min(ENTRIES_AT_ONCE, last.slot() - next + 1));
                 if (entries.isEmpty()) {
                     throw new DamagedLogException("Slot %d of %s is missing.".formatted(next, CHAIN));
                 }
