@@ -2,8 +2,11 @@ package io.tidewater.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.apply.work.Limits;
+import io.tidewater.objects.StoreException;
+import io.tidewater.table.RowDigest;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.Segment;
@@ -11,8 +14,11 @@ import io.tidewater.table.state.AppliedReader;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
+import io.tidewater.testkit.FaultyStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tables of many row groups and many rounds. The simulation covers faults, DDL and every type. */
 class ApplyTest {
     private static final Limits SMALL_FILES = new Limits(1, 8 << 20, 1_000_000, 12_000, 10_000, 3, 64 << 20, 100, 16);
+    private static final Limits SHORT_ROUNDS = new Limits(1, 8 << 20, 1000, 12_000, 10_000, 3, 64 << 20, 100, 16);
     private static final Limits DEFAULTS = Limits.forHeap(1 << 30, 1);
     private static final Duration WEEK = Duration.ofDays(7);
 
@@ -214,6 +221,65 @@ class ApplyTest {
                 .startsWith("Cannot compact the change logs")
                 .contains("checksum");
         assertThat(mirror.state().compacted().position()).isZero();
+    }
+
+    @Test
+    void theRoundsBeforeOneThatKeepsFailingAreStillApplied() {
+        Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 7);
+        TestMirror mirror = mirrorOf(SHORT_ROUNDS, WEEK, List.of(orders));
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 1000, 0, 1, 0)));
+        RowDigest beforeDamage = orders.expected();
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 1000, 0, 1, 0)));
+        mirror.objects.damage(Metalog.objectKey(1, 2), 40);
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(mirror::round).isInstanceOf(CorruptDataException.class);
+        }
+        mirror.worker.step(Duty.APPLY);
+
+        assertThat(mirror.state().applied().position()).isEqualTo(2);
+        assertThat(orders.actual(mirror)).isEqualTo(beforeDamage);
+    }
+
+    /** Rounds of several row groups start side by side, fail at any request, and are merged again in smaller passes. */
+    @ParameterizedTest
+    @EnumSource
+    void aBacklogWhoseRoundsFailIsAppliedOnce(Orders.Keying keying) {
+        Orders orders = new Orders(1, keying, 12, 10);
+        Limits limits = new Limits(3, 8 << 20, 150_000, 300_000, 10_000, 3, 200_000, 100, 16);
+        TestMirror mirror = mirrorOf(limits, WEEK, List.of(orders));
+        for (int batch = 0; batch < 20; batch++) {
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 3000, 3000, 4000, 500)));
+        }
+        SplittableRandom random = new SplittableRandom(1);
+        AtomicInteger outage = new AtomicInteger();
+        mirror.store.follow((_, key) -> {
+            boolean isData = key.startsWith("changes/") || key.startsWith("tables/");
+            if (isData && outage.get() == 0 && random.nextInt(40) == 0) {
+                outage.set(6);
+            }
+            return isData && outage.getAndUpdate(left -> Math.max(0, left - 1)) > 0
+                    ? FaultyStore.Fault.REPLY_LOST
+                    : FaultyStore.Fault.NONE;
+        });
+        int failures = 0;
+        for (int round = 0; round < 30; round++) {
+            failures += catchThrowableOfType(StoreException.class, mirror::round) == null ? 0 : 1;
+        }
+        mirror.store.follow((_, _) -> FaultyStore.Fault.NONE);
+        var _ = catchThrowableOfType(StoreException.class, mirror::round);
+        IntStream.range(0, 20).forEach(_ -> mirror.round());
+
+        assertThat(failures).isGreaterThan(2);
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
+        assertThat(mirror.state()
+                        .table(1)
+                        .feed()
+                        .steps()
+                        .mapToLong(step -> ((Segment) step).file().rows())
+                        .sum())
+                .isEqualTo(mirror.batches.last().totalRows());
+        assertThat(mirror.objects.keys()).containsAll(mirror.state().uses().keySet());
     }
 
     @Test

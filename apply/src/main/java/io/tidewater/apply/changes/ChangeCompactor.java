@@ -84,8 +84,10 @@ public final class ChangeCompactor {
         while (start(schedule.due())) {
             // A backlog makes several rounds due at once.
         }
+        // Publishing comes first, so that a round that keeps failing does not hold back those before it.
+        boolean published = publish();
         retryFailed();
-        if (publish()) {
+        if (published) {
             if (committer.state().paused()) {
                 mergePending();
             }
@@ -152,10 +154,10 @@ public final class ChangeCompactor {
         failed.forEach(round -> bench.join(round.merged()));
     }
 
-    /** A round that is too heavy to have company keeps within the limits by itself. */
+    /** A round that is too heavy to have company keeps within the limits by itself. A failed one keeps its room for the retry. */
     private boolean hasRoomFor(long weight) {
         long merging = rounds.stream()
-                .filter(round -> !round.merged().isDone())
+                .filter(round -> round.merged().state() != Future.State.SUCCESS)
                 .mapToLong(round -> round.work().weight())
                 .sum();
         return rounds.isEmpty()
