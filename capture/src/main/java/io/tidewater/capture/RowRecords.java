@@ -22,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The form in which changes wait to be encoded: operation, sequence, length and the source's row. The thread that
+ * The form in which changes wait to be encoded: sequence, length, operation and the source's row. The thread that
  * reads the log only copies such records, and leaves turning them into columns to the encoders.
  */
 final class RowRecords {
@@ -31,9 +31,9 @@ final class RowRecords {
     private RowRecords() {}
 
     static void write(ByteOutput out, Operation operation, long sequence, byte[] row, int offset, int length) {
-        out.write(operation.ordinal());
         out.writeVarLong(sequence);
         out.writeVarLong(length);
+        out.write(operation.ordinal());
         out.write(row, offset, length);
     }
 
@@ -43,9 +43,9 @@ final class RowRecords {
 
     /** Passes over one record. */
     static void read(ByteInput in, Visitor visitor) {
-        Operation operation = in.readChoice(OPERATIONS);
         in.readVarLong();
         int length = in.readVarInt();
+        Operation operation = in.readChoice(OPERATIONS);
         visitor.row(operation, in.skip(length), length);
     }
 
@@ -54,8 +54,25 @@ final class RowRecords {
         return length + (long) Long.BYTES * (table.columns().size() + ChangeColumns.ALL.size());
     }
 
-    /** Where each row lies, with what is needed to sort and split them. The other columns are read once, as they are written. */
-    record Located(byte[][] pages, int[] pageOf, int[] offsets, long[] sequences, BytesVector operations, Keys keys) {}
+    /**
+     * Where each row lies, with what is needed to sort and split them. The other columns are read once, as they are written.
+     *
+     * @param places a row's page in the high half, and its offset there in the low
+     */
+    record Located(byte[][] pages, LongVector places, LongVector sequences, BytesVector operations, Keys keys) {
+        byte[] page(long place) {
+            return pages[(int) (place >>> Integer.SIZE)];
+        }
+
+        /** Reads them from the records, which brings those into the processor's cache. */
+        BytesVector operationsAt(long[] some) {
+            int[] ordinals = new int[some.length];
+            for (int i = 0; i < some.length; i++) {
+                ordinals[i] = page(some[i])[(int) some[i] - 1];
+            }
+            return ChangeColumns.operations(ordinals);
+        }
+    }
 
     static Located locate(TableSchema table, List<ByteOutput> pages, int rows) {
         List<Column> columns = table.columns();
@@ -65,8 +82,7 @@ final class RowRecords {
         @Nullable VectorBuilder[] keyBuilders = new VectorBuilder[leading];
         table.keyColumns().forEach(key -> keyBuilders[columns.indexOf(key)] = VectorBuilder.of(key.type(), rows));
         byte[][] arrays = pages.stream().map(ByteOutput::array).toArray(byte[][]::new);
-        int[] pageOf = new int[rows];
-        int[] offsets = new int[rows];
+        long[] places = new long[rows];
         long[] sequences = new long[rows];
         int[] operations = new int[rows];
         RowReader reader = new RowReader();
@@ -74,16 +90,18 @@ final class RowRecords {
             ByteInput in = new ByteInput(
                     "A buffered change", arrays[page], 0, pages.get(page).size());
             for (; in.remaining() > 0; row++) {
-                operations[row] = in.readByte();
                 sequences[row] = in.readVarLong();
-                pageOf[row] = page;
-                offsets[row] = in.skip(in.readVarInt());
-                readKey(reader.begin(arrays[page], offsets[row], isLong.length), arrays[page], isLong, keyBuilders);
+                int length = in.readVarInt();
+                operations[row] = in.readByte();
+                int offset = in.skip(length);
+                places[row] = (long) page << Integer.SIZE | offset;
+                readKey(reader.begin(arrays[page], offset, isLong.length), arrays[page], isLong, keyBuilders);
             }
         }
         Keys keys = KeyEncoding.of(table)
                 .keysOfColumns(column -> requireNonNull(keyBuilders[column]).build());
-        return new Located(arrays, pageOf, offsets, sequences, ChangeColumns.operations(operations), keys);
+        return new Located(
+                arrays, LongVector.of(places), LongVector.of(sequences), ChangeColumns.operations(operations), keys);
     }
 
     static boolean[] longColumns(TableSchema table) {

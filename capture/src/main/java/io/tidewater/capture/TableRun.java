@@ -12,15 +12,20 @@ import io.tidewater.table.row.RowReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to one table in commit order, under one schema and with no truncation between: at most two segments. */
 final class TableRun implements ChangeBuffer.Part {
     /** Small enough for the collector to treat as ordinary objects. */
     private static final int MAX_PAGE_BYTES = 256 << 10;
+
+    private static final int GATHERED_ROWS = 512;
 
     record Encoded(Segment.Kind kind, EncodedFile file, int deadRows) {}
 
@@ -62,8 +67,9 @@ final class TableRun implements ChangeBuffer.Part {
         int[] order = KeyOrder.sort(located.keys());
         SortedChanges sorted = new SortedChanges(
                 located.keys().take(order), located.operations().take(order));
-        Commit[] commitOf = new Commit[commits.isEmpty() ? 0 : rows];
-        commits.forEach(span -> Arrays.fill(commitOf, span.firstRow(), span.endRow(), span.commit()));
+        RowBlock stamps = commits.isEmpty()
+                ? RowBlock.of(located.sequences())
+                : RowBlock.of(perCommit(Commit::position), perCommit(Commit::timeMicros), located.sequences());
         List<Encoded> segments = new ArrayList<>();
         for (Segment.Kind kind : List.of(Segment.Kind.REWRITES, Segment.Kind.INSERTS)) {
             int[] picked = sorted.rowsOf(kind);
@@ -71,35 +77,56 @@ final class TableRun implements ChangeBuffer.Part {
                 Arrays.setAll(picked, i -> order[picked[i]]);
                 segments.add(new Encoded(
                         kind,
-                        write(located, commitOf, picked),
+                        write(located, stamps, picked),
                         kind == Segment.Kind.INSERTS ? 0 : sorted.deadRows().count()));
             }
         }
         return segments;
     }
 
-    private EncodedFile write(RowRecords.Located located, Commit[] commitOf, int[] picked) {
+    private EncodedFile write(RowRecords.Located located, RowBlock stamps, int[] picked) {
         List<Column> columns = new ArrayList<>(table.columns());
         if (!commits.isEmpty()) {
             columns.addAll(List.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME));
         }
         columns.addAll(List.of(ChangeColumns.SEQUENCE, ChangeColumns.OPERATION));
         ParquetWriter writer = new ParquetWriter(columns, table.keyColumnIds());
+        for (int from = 0; from < picked.length; from += GATHERED_ROWS) {
+            write(
+                    located,
+                    stamps,
+                    Arrays.copyOfRange(picked, from, Math.min(picked.length, from + GATHERED_ROWS)),
+                    writer);
+        }
+        return writer.finish();
+    }
+
+    /** Key order is far from the order in memory. Short loops that only load wait for many cache misses at once. */
+    private void write(RowRecords.Located located, RowBlock stamps, int[] some, ParquetWriter writer) {
+        long[] places = located.places().take(some).values();
+        BytesVector operations = located.operationsAt(places);
+        long[][] numbers = stamps.take(some).columns().stream()
+                .map(column -> ((LongVector) column).values())
+                .toArray(long[][]::new);
         boolean[] isLong = RowRecords.longColumns(table);
-        BytesVector operations = located.operations();
         RowReader reader = new RowReader();
-        for (int row : picked) {
-            byte[] page = located.pages()[located.pageOf()[row]];
-            RowRecords.copy(reader.begin(page, located.offsets()[row], isLong.length), page, isLong, writer);
+        for (int row = 0; row < places.length; row++) {
+            byte[] page = located.page(places[row]);
+            RowRecords.copy(reader.begin(page, (int) places[row], isLong.length), page, isLong, writer);
             int column = isLong.length;
-            if (commitOf.length > 0) {
-                writer.add(column++, commitOf[row].position());
-                writer.add(column++, commitOf[row].timeMicros());
+            for (long[] stamp : numbers) {
+                writer.add(column++, stamp[row]);
             }
-            writer.add(column++, located.sequences()[row]);
             writer.add(column, operations.data(), operations.start(row), operations.length(row));
             writer.endRow();
         }
-        return writer.finish();
+    }
+
+    private LongVector perCommit(ToLongFunction<Commit> field) {
+        long[] values = new long[rows];
+        for (CommitRows span : commits) {
+            Arrays.fill(values, span.firstRow(), span.endRow(), field.applyAsLong(span.commit()));
+        }
+        return LongVector.of(values);
     }
 }

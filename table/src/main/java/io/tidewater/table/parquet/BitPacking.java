@@ -24,11 +24,19 @@ final class BitPacking {
             return;
         }
         int length = packedBytes(count, width);
-        byte[] target = out.reserve(length + Long.BYTES);
+        byte[] target = out.reserve(length + PADDING);
         int at = out.size();
+        int i = from;
+        // Eight narrow values fill whole bytes, and need no test of where a word ends.
+        for (; width <= Short.SIZE && i + 8 <= from + count; i += 8, at += width) {
+            long low = four(values, i, width);
+            long high = four(values, i + 4, width);
+            Words.putLittleLong(target, at, low | (high << (4 * width - 1) << 1));
+            Words.putLittleLong(target, at + Long.BYTES, high >>> (Long.SIZE - 4 * width));
+        }
         long word = 0;
         int used = 0;
-        for (int i = from; i < from + count; i++) {
+        for (; i < from + count; i++) {
             long value = values[i];
             word |= value << used;
             used += width;
@@ -41,6 +49,10 @@ final class BitPacking {
         }
         Words.putLittleLong(target, at, word);
         out.resize(out.size() + length);
+    }
+
+    private static long four(long[] values, int from, int width) {
+        return values[from] | values[from + 1] << width | (values[from + 2] | values[from + 3] << width) << (2 * width);
     }
 
     /** The value at an index among those packed from {@code start}. */

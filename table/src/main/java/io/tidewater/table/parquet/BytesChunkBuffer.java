@@ -5,7 +5,6 @@ import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
-import io.tidewater.table.vector.RowPicks;
 import java.util.Arrays;
 
 /** Builds the dictionary as strings arrive, so a repeated one is never copied. Once nearly all differ it only appends them. */
@@ -24,36 +23,40 @@ final class BytesChunkBuffer extends ChunkBuffer {
     private int[] slots = new int[16];
 
     private boolean distinct = true;
+    /** Values that come with a dictionary are looked up once an entry. By block and entry, the code plus one, or 0. */
+    private int[][] codeOfEntry = {};
 
     void add(byte[] source, int start, int length) {
-        addCode(entryFor(source, start, length));
+        reserveCodes(1);
+        codes[count] = entryFor(source, start, length);
+        count++;
     }
 
     @Override
-    void add(RowPicks picks, int column, int from, int to) {
-        ColumnVector[] vectors = picks.vectors(column);
-        // Values that come with a dictionary are looked up once an entry. Here 0 means not seen, so codes are offset.
-        int[][] codeOfEntry = new int[vectors.length][];
-        int[] blockOf = picks.blockOf();
-        int[] rowOf = picks.rowOf();
-        for (int i = from; i < to; i++) {
-            BytesVector vector = (BytesVector) vectors[blockOf[i]];
-            int row = rowOf[i];
-            if (vector.isNull(row)) {
-                addNull();
-            } else if (vector.codes() == null) {
+    void expect(int blocks, int more) {
+        codeOfEntry = new int[blocks][];
+        reserveCodes(more);
+    }
+
+    @Override
+    void addValues(int block, ColumnVector column, int from, int to) {
+        BytesVector vector = (BytesVector) column;
+        int[] given = vector.codes();
+        if (given == null) {
+            for (int row = from; row < to; row++) {
                 add(vector.data(), vector.start(row), vector.length(row));
-            } else {
-                int[] known = codeOfEntry[blockOf[i]];
-                if (known == null) {
-                    known = codeOfEntry[blockOf[i]] = new int[vector.entryCount()];
-                }
-                int entry = vector.entry(row);
-                if (known[entry] == 0) {
-                    known[entry] = entryFor(vector.data(), vector.start(row), vector.length(row)) + 1;
-                }
-                addCode(known[entry] - 1);
             }
+            return;
+        }
+        if (codeOfEntry[block] == null) {
+            codeOfEntry[block] = new int[vector.entryCount()];
+        }
+        int[] known = codeOfEntry[block];
+        for (int row = from; row < to; row++) {
+            if (known[given[row]] == 0) {
+                known[given[row]] = entryFor(vector.data(), vector.start(row), vector.length(row)) + 1;
+            }
+            codes[count++] = known[given[row]] - 1;
         }
     }
 
@@ -79,11 +82,10 @@ final class BytesChunkBuffer extends ChunkBuffer {
         Arrays.fill(slots, 0);
     }
 
-    private void addCode(int code) {
-        if (count == codes.length) {
-            codes = Arrays.copyOf(codes, grown(count));
+    private void reserveCodes(int more) {
+        if (count + more > codes.length) {
+            codes = Arrays.copyOf(codes, grown(count + more - 1));
         }
-        codes[count++] = code;
     }
 
     private int entryFor(byte[] source, int start, int length) {

@@ -1,6 +1,7 @@
 package io.tidewater.table.parquet;
 
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowPicks;
 import java.util.Arrays;
@@ -21,8 +22,31 @@ abstract sealed class ChunkBuffer permits LongChunkBuffer, BytesChunkBuffer {
         nullCount++;
     }
 
-    /** Adds one column of the picks {@code [from, to)}. */
-    abstract void add(RowPicks picks, int column, int from, int to);
+    /** Adds one column of some {@link RowPicks#stretches}. */
+    final void add(RowPicks picks, int column, int[] stretches) {
+        ColumnVector[] vectors = picks.vectors(column);
+        expect(vectors.length, stretches[stretches.length - 1] - stretches[0]);
+        for (int i = 0; i + 1 < stretches.length; i++) {
+            int block = picks.blockOf()[stretches[i]];
+            int row = picks.rowOf()[stretches[i]];
+            int end = row + stretches[i + 1] - stretches[i];
+            long[] nulls = vectors[block].nulls();
+            while (row < end) {
+                int nextNull = nulls == null ? end : Bits.nextSet(nulls, row, end);
+                addValues(block, vectors[block], row, nextNull);
+                if (nextNull < end) {
+                    addNull();
+                }
+                row = nextNull + 1;
+            }
+        }
+    }
+
+    /** Up to that many values are about to come from that many blocks, numbered anew. */
+    abstract void expect(int blocks, int values);
+
+    /** None of the rows {@code [from, to)} is NULL. */
+    abstract void addValues(int block, ColumnVector vector, int from, int to);
 
     /** The values, valid until the buffer changes. */
     abstract ColumnVector values();

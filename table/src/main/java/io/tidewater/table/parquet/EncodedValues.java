@@ -28,36 +28,52 @@ record EncodedValues(
                         new ColumnStats(column.id(), buffer.rows(), 0, null, null));
     }
 
-    static EncodedValues ofLongs(Column column, LongVector vector, int nullCount) {
-        PhysicalType type = PhysicalType.of(column.type());
-        long[] values = vector.values();
+    static ColumnStats statsOfLongs(Column column, long[] values, int nullCount) {
         ColumnStats stats = Bounds.of(column, values, nullCount);
-        if (type == PhysicalType.INT32 && !(fitsInt(stats.min()) && fitsInt(stats.max()))) {
+        if (PhysicalType.of(column.type()) == PhysicalType.INT32 && !(fitsInt(stats.min()) && fitsInt(stats.max()))) {
             throw new IllegalArgumentException(
                     "Column %s holds a value too large for its type".formatted(column.name()));
         }
-        ByteOutput direct = new ByteOutput(values.length * 3 + 32);
-        boolean delta = type == PhysicalType.INT32 || type == PhysicalType.INT64;
-        if (delta) {
-            DeltaCodec.encode(values, type == PhysicalType.INT32, direct);
-        } else {
-            PlainCodec.encode(values, type, direct);
+        return stats;
+    }
+
+    static EncodedValues direct(PhysicalType type, long[] values, ColumnStats stats) {
+        ByteOutput out = new ByteOutput(values.length * 3 + 32);
+        if (type == PhysicalType.INT32 || type == PhysicalType.INT64) {
+            DeltaCodec.encode(values, type == PhysicalType.INT32, out);
+            return new EncodedValues(Encoding.DELTA_BINARY_PACKED, out, null, stats);
         }
+        PlainCodec.encode(values, type, out);
+        return new EncodedValues(Encoding.PLAIN, out, null, stats);
+    }
+
+    /** Null unless its {@link #cost} is below the given one. */
+    static @Nullable EncodedValues withDictionary(
+            PhysicalType type, LongVector vector, ColumnStats stats, int costToBeat) {
+        int count = vector.size();
         // A dictionary can beat two bits a value only by a little.
-        if (values.length >= MIN_DICTIONARY_ROWS && direct.size() > values.length / 4 && type != PhysicalType.BOOLEAN) {
-            Dictionary dictionary =
-                    Dictionary.of(values, Math.min(values.length / 2, direct.size() / DICTIONARY_BYTES_PER_NUMBER));
-            if (dictionary != null) {
-                int size = dictionary.firstRows().length;
-                ByteOutput codes = Dictionary.encodeCodes(dictionary.codes(), size);
-                if (codes.size() + size * DICTIONARY_BYTES_PER_NUMBER < direct.size()) {
-                    ByteOutput entries = new ByteOutput(size * Long.BYTES);
-                    PlainCodec.encode(vector.take(dictionary.firstRows()).values(), type, entries);
-                    return new EncodedValues(Encoding.RLE_DICTIONARY, codes, new DictionaryPage(size, entries), stats);
-                }
-            }
+        if (count < MIN_DICTIONARY_ROWS || costToBeat <= count / 4 || type == PhysicalType.BOOLEAN) {
+            return null;
         }
-        return new EncodedValues(delta ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN, direct, null, stats);
+        Dictionary dictionary =
+                Dictionary.of(vector.values(), Math.min(count / 2, costToBeat / DICTIONARY_BYTES_PER_NUMBER));
+        if (dictionary == null) {
+            return null;
+        }
+        int size = dictionary.firstRows().length;
+        ByteOutput entries = new ByteOutput(size * Long.BYTES);
+        PlainCodec.encode(vector.take(dictionary.firstRows()).values(), type, entries);
+        var encoded = new EncodedValues(
+                Encoding.RLE_DICTIONARY,
+                Dictionary.encodeCodes(dictionary.codes(), size),
+                new DictionaryPage(size, entries),
+                stats);
+        return encoded.cost() < costToBeat ? encoded : null;
+    }
+
+    /** Roughly the bytes that numbers take in this form. */
+    int cost() {
+        return values.size() + (dictionary == null ? 0 : dictionary.size() * DICTIONARY_BYTES_PER_NUMBER);
     }
 
     /** @param distinct whether the vector's entries all differ */

@@ -70,13 +70,15 @@ public final class ParquetWriter {
         picks.blocks().forEach(this::checkShape);
         for (int from = 0; from < picks.size(); ) {
             int to = Math.min(picks.size(), from + ROW_GROUP_ROWS - bufferedRows);
-            long bytes = stringBytes(picks, from, to);
+            int[] stretches = picks.stretches(from, to);
+            long bytes = stringBytes(picks, stretches);
             while (to - from > 1 && bufferedStringBytes + bytes > ROW_GROUP_STRING_BYTES) {
                 to = (from + to) >>> 1;
-                bytes = stringBytes(picks, from, to);
+                stretches = picks.stretches(from, to);
+                bytes = stringBytes(picks, stretches);
             }
             for (int column = 0; column < buffers.length; column++) {
-                buffers[column].add(picks, column, from, to);
+                buffers[column].add(picks, column, stretches);
             }
             bufferedStringBytes += bytes;
             endRows(to - from);
@@ -200,11 +202,11 @@ public final class ParquetWriter {
         }
     }
 
-    private long stringBytes(RowPicks picks, int from, int to) {
+    private long stringBytes(RowPicks picks, int[] stretches) {
         long total = 0;
         for (int column = 0; column < buffers.length; column++) {
             if (buffers[column] instanceof BytesChunkBuffer) {
-                total += picks.valueBytes(column, from, to);
+                total += picks.valueBytes(column, stretches);
             }
         }
         return total;

@@ -19,8 +19,10 @@ final class RunLengthCodec {
         int pending = 0;
         for (int at = 0; at < values.length; ) {
             int runEnd = at + 1;
-            while (runEnd < values.length && values[runEnd] == values[at]) {
-                runEnd++;
+            if (mayStartRun(values, at, shortestRun)) {
+                while (runEnd < values.length && values[runEnd] == values[at]) {
+                    runEnd++;
+                }
             }
             if (runEnd - at >= shortestRun) {
                 writeLiterals(literals, pending, width, out);
@@ -38,6 +40,15 @@ final class RunLengthCodec {
             }
         }
         writeLiterals(literals, pending, width, out);
+    }
+
+    /** One test that scattered codes nearly always fail, where looking for the run's end would often be mispredicted. */
+    private static boolean mayStartRun(int[] values, int at, int length) {
+        if (at + length > values.length) {
+            return false;
+        }
+        int first = values[at];
+        return ((values[at + 1] ^ first) | (values[at + length / 2] ^ first) | (values[at + length - 1] ^ first)) == 0;
     }
 
     static void writeRun(int value, int length, int width, ByteOutput out) {

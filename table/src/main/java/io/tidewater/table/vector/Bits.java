@@ -29,6 +29,17 @@ public final class Bits {
         words[bit >>> 6] |= 1L << bit;
     }
 
+    /** The first set bit of {@code [from, to)}, or {@code to}. */
+    public static int nextSet(long[] words, int from, int to) {
+        for (int bit = from; bit < to; bit = (bit | (Long.SIZE - 1)) + 1) {
+            long rest = words[bit >>> 6] >>> bit;
+            if (rest != 0) {
+                return Math.min(to, bit + Long.numberOfTrailingZeros(rest));
+            }
+        }
+        return to;
+    }
+
     public static int count(long[] words) {
         int count = 0;
         for (long word : words) {

@@ -33,12 +33,27 @@ public record RowPicks(List<RowBlock> blocks, int[] blockOf, int[] rowOf) {
         return vectors;
     }
 
-    /** The bytes of a column of strings in the picks {@code [from, to)}. */
-    public long valueBytes(int column, int from, int to) {
+    /** Where each stretch of the picks {@code [from, to)} starts that has consecutive rows of one block, and then {@code to}. */
+    public int[] stretches(int from, int to) {
+        int[] starts = new int[to - from + 1];
+        starts[0] = from;
+        int count = 1;
+        for (int i = from + 1; i < to; i++) {
+            starts[count] = i;
+            count += blockOf[i] == blockOf[i - 1] && rowOf[i] == rowOf[i - 1] + 1 ? 0 : 1;
+        }
+        starts[count] = to;
+        return Arrays.copyOf(starts, count + 1);
+    }
+
+    /** The bytes of a column of strings in some {@link #stretches}. */
+    public long valueBytes(int column, int[] stretches) {
         ColumnVector[] vectors = vectors(column);
         long total = 0;
-        for (int i = from; i < to; i++) {
-            total += ((BytesVector) vectors[blockOf[i]]).length(rowOf[i]);
+        for (int i = 0; i + 1 < stretches.length; i++) {
+            int row = rowOf[stretches[i]];
+            total += ((BytesVector) vectors[blockOf[stretches[i]]])
+                    .valueBytes(row, row + stretches[i + 1] - stretches[i]);
         }
         return total;
     }

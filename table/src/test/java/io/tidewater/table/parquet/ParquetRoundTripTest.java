@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.table.RandomRows;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.KeyMerge;
+import io.tidewater.table.row.RowReader;
+import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
@@ -18,11 +22,15 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,6 +66,63 @@ class ParquetRoundTripTest {
                         group.stats(column), column.type(), block.column(i).slice(group.firstRow(), group.endRow()));
             }
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void singleRowsAndPicksFromSeveralBlocksGiveTheSameFileAsOneBlock(int seed) {
+        RowBlock block = new RandomRows(seed).block(SIZES[seed % SIZES.length]);
+        ParquetWriter byRow = new ParquetWriter(COLUMNS, List.of(1));
+        RowWriter encoded = new RowWriter();
+        for (int row = 0; row < block.size(); row++) {
+            encoded.begin(COLUMNS.size());
+            for (ColumnVector column : block.columns()) {
+                encoded.add(column.value(row));
+            }
+            RowReader reader = new RowReader().begin(encoded.toArray(), 0, COLUMNS.size());
+            for (int column = 0; column < COLUMNS.size(); column++) {
+                switch (reader.next(COLUMNS.get(column).type())) {
+                    case null -> byRow.addNull(column);
+                    case Value.OfLong(long number) -> byRow.add(column, number);
+                    case Value.OfBytes(byte[] bytes) -> byRow.add(column, bytes, 0, bytes.length);
+                }
+            }
+            byRow.endRow();
+        }
+        int stretch = 1 + seed % 7 * 13;
+        List<Iterator<RowBlock>> dealt = IntStream.range(0, 3)
+                .mapToObj(hand -> IntStream.range(0, block.size())
+                        .filter(row -> row / stretch % 3 == hand)
+                        .toArray())
+                .filter(rows -> rows.length > 0)
+                .map(rows -> open(write(COLUMNS, block.take(rows))).blocks(COLUMNS))
+                .toList();
+        ParquetWriter byPicks = new ParquetWriter(COLUMNS, List.of(1));
+        new KeyMerge(new KeyEncoding(COLUMNS, List.of(1))::keys, dealt)
+                .forEachRemaining(merged -> byPicks.append(merged.rows()));
+
+        EncodedFile whole = write(COLUMNS, block);
+        assertThat(byRow.finish().bytes()).isEqualTo(whole.bytes());
+        assertThat(byPicks.finish().bytes()).isEqualTo(whole.bytes());
+    }
+
+    @Test
+    void aColumnOfNumbersChangesItsEncodingWhenItsValuesChangeTheirPattern() {
+        int rows = ParquetWriter.ROW_GROUP_ROWS;
+        Random random = new Random(1);
+        long[] few = random.longs(4).toArray();
+        Supplier<LongStream> repeated = () -> random.ints(rows, 0, few.length).mapToLong(i -> few[i]);
+        long[] values = Stream.of(LongStream.range(0, rows), repeated.get(), repeated.get(), LongStream.range(0, rows))
+                .flatMapToLong(group -> group)
+                .toArray();
+        List<Column> columns = List.of(KEY, new Column(2, "v", ColumnType.of(Kind.BIGINT), true));
+        LongVector keys = LongVector.of(LongStream.range(0, values.length).toArray());
+
+        ParquetReader reader = open(write(columns, RowBlock.of(keys, LongVector.of(values))));
+
+        assertThat(reader.index().rowGroups())
+                .allMatch(group -> group.chunks().getLast().length() < rows / 3);
+        assertThat(((LongVector) reader.readAll(columns).column(1)).values()).isEqualTo(values);
     }
 
     @Test
