@@ -207,6 +207,30 @@ class ApplyTest {
     }
 
     @Test
+    void aWeekOfEntriesLeavesAStartNoMoreToRead() {
+        TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of());
+        long[] mostRequests = new long[2];
+        AtomicInteger requests = new AtomicInteger();
+        FaultyStore counted = new FaultyStore(mirror.objects, (_, _) -> {
+            requests.incrementAndGet();
+            return FaultyStore.Fault.NONE;
+        });
+        for (long round = 0; round < WEEK.dividedBy(mirror.options.interval()); round++) {
+            mirror.batches.publish(List.of(), List.of());
+            mirror.round();
+            int age = round < 500 ? 0 : 1;
+            if (age == 0 || round % 101 == 0) {
+                requests.set(0);
+                new VersionReader(mirror.clock, counted, Batches.MIRROR).poll();
+                Metalog.chain(counted, mirror.clock, Batches.MIRROR).head();
+                mostRequests[age] = Math.max(mostRequests[age], requests.get());
+            }
+        }
+
+        assertThat(mostRequests[1]).isLessThan(mostRequests[0] * 3 / 2);
+    }
+
+    @Test
     void aDamagedSegmentStopsApplyAndIsNamed() {
         Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 7);
         TestMirror mirror = mirrorOf(DEFAULTS, WEEK, List.of(orders));

@@ -3,6 +3,7 @@ package io.tidewater.apply;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.apply.commit.Checkpointer;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.apply.work.Limits;
@@ -80,7 +81,9 @@ final class MetadataBenchmark {
         System.out.printf("checkpoint %.1f MB%n", checkpointBytes / 1e6);
         timeStart(mirror);
         // As many entries as can follow a checkpoint before the next one is written.
-        for (int entry = 0; entry < Math.max(64, checkpointBytes >> 16); entry++) {
+        long last = mirror.state().checkpoint().version()
+                + Math.clamp(checkpointBytes >> 16, 64, Checkpointer.MOST_ENTRIES);
+        while (mirror.state().version() < last) {
             mirror.clock.sleep(mirror.worker.step(Duty.LEAD));
         }
         timeStart(mirror);

@@ -12,6 +12,9 @@ public final class Checkpointer {
     /** Fetching an entry takes about as long as loading this much of a checkpoint. */
     private static final long BYTES_PER_ENTRY = 64 << 10;
 
+    /** However large the state, a node that starts replays about a second's worth of entries at most. */
+    public static final int MOST_ENTRIES = 1024;
+
     private static final int LEAST_PART_BYTES = 16 << 10;
     private static final long LEAST_LOGGED_BYTES = 8 << 20;
 
@@ -30,7 +33,7 @@ public final class Checkpointer {
         long entries = state.version() - state.checkpoint().version();
         long logged = committer.loggedBytes() - loggedBefore;
         if ((entries >= bench.limits().checkpointEntries() || logged >= LEAST_LOGGED_BYTES)
-                && entries * BYTES_PER_ENTRY + logged >= lastSize) {
+                && (entries >= MOST_ENTRIES || entries * BYTES_PER_ENTRY + logged >= lastSize)) {
             try (Draft draft = committer.draft()) {
                 byte[] bytes = CheckpointCodec.encode(state);
                 int partBytes = Math.max(LEAST_PART_BYTES, bench.limits().settledBytes());

@@ -38,7 +38,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** The keys of files by row group, as far as they fit. What is missing costs one request for each group. */
 public final class KeyCache {
     private static final int CACHED_PER_TASK = 8;
-    private static final int DECODED_INDEX_FACTOR = 8;
 
     private sealed interface Name {
         Extent extent();
@@ -190,7 +189,7 @@ public final class KeyCache {
         return visit(
                         files,
                         file -> new GroupsOf(Inputs.extent(file)),
-                        file -> (long) DECODED_INDEX_FACTOR * file.indexLength(),
+                        KeyCache::indexBytes,
                         file -> groups(table, file).stream().filter(test).toList())
                 .stream()
                 .flatMap(List::stream)
@@ -225,6 +224,11 @@ public final class KeyCache {
             cache.put(new PageAt(place.extent()), new Held(page, page.retainedBytes()));
             return page;
         });
+    }
+
+    /** Roughly the heap that the file's index takes once decoded. */
+    static long indexBytes(DataFile file) {
+        return 4L * file.indexLength();
     }
 
     private static long keyBytes(Group group) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Masks;
+import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.parquet.DataFile;
@@ -34,9 +35,6 @@ import org.roaringbitmap.RoaringBitmap;
  * one live row at most, so only the keys that are still missing go on to the key runs, largest first.
  */
 public final class RowFinder {
-    /** Bounds the row groups that are listed before any is read. */
-    private static final int FILES_AT_ONCE = 2048;
-
     /** The keys in some rows of a file, to be found in the files whose ids are below {@code beforeId}. */
     public record Sought(DataFile file, RoaringBitmap rows, long beforeId) {}
 
@@ -142,7 +140,9 @@ public final class RowFinder {
         Map<Extent, Long> ids = new HashMap<>();
         candidates.forEach(file -> ids.put(Inputs.extent(file.file()), file.id()));
         ToLongFunction<KeyCache.Group> fileId = group -> requireNonNull(ids.get(Inputs.extent(group.file())));
-        for (List<DataFile> some : Lists.partition(Lists.transform(candidates, TargetFile::file), FILES_AT_ONCE)) {
+        // At worst every row group of these files is listed before any is read.
+        for (List<DataFile> some : Tiers.within(
+                bench.limits().taskBytes(), Lists.transform(candidates, TargetFile::file), KeyCache::indexBytes)) {
             List<KeyCache.Group> groups = cache.groups(
                     table,
                     some,

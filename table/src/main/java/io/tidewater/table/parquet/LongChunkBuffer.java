@@ -55,9 +55,9 @@ final class LongChunkBuffer extends ChunkBuffer {
         ColumnStats stats = EncodedValues.statsOfLongs(column, vector.values(), nullCount());
         boolean trusted = groupsUntilContest-- > 0;
         int toleratedCost = (int) (toleratedCostPerValue * count);
-        if (trusted
-                && dictionaryWon
-                && EncodedValues.withDictionary(type, vector, stats, toleratedCost) instanceof EncodedValues coded) {
+        EncodedValues coded =
+                trusted && dictionaryWon ? EncodedValues.withDictionary(type, vector, stats, toleratedCost) : null;
+        if (coded != null) {
             return coded;
         }
         EncodedValues direct = EncodedValues.direct(type, vector.values(), stats);
