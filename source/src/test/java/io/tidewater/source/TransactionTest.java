@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -97,6 +99,25 @@ class TransactionTest {
         a.run("COMMIT");
         assertThat(waiting.join()).isEqualTo("1");
         assertThat(a.outcome("SELECT * FROM t")).isEqualTo("1|21 2|30");
+    }
+
+    @Test
+    void aLongUpdateSeesWhatChangedAheadOfIt() throws SQLException {
+        a.run("INSERT INTO t VALUES "
+                + IntStream.rangeClosed(3, 2000)
+                        .mapToObj(id -> "(" + id + ", 0)")
+                        .collect(Collectors.joining(", ")));
+        a.run(
+                "BEGIN; UPDATE t SET v = 100 WHERE id = 500; UPDATE t SET v = 200 WHERE id = 600; DELETE FROM t WHERE id = 700");
+        a.run("UPDATE t SET id = 3000 WHERE id = 800; DELETE FROM t WHERE id = 900; INSERT INTO t VALUES (900, 0)");
+        a.run("DELETE FROM t WHERE id = 2000");
+        var waiting = blocked(b, "UPDATE t SET v = v + 1 WHERE id > 2");
+        a.run("COMMIT");
+
+        assertThat(waiting.join()).isEqualTo("1995");
+        assertThat(a.outcome("SELECT * FROM t WHERE id > 2 AND v > 1")).isEqualTo("500|101 600|201");
+        assertThat(a.outcome("SELECT * FROM t WHERE v = 0")).isEqualTo("900|0");
+        assertThat(a.outcome("SELECT * FROM t WHERE id > 1998")).isEqualTo("1999|1 3000|1");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tidewater.source.txn;
 
 import io.tidewater.source.commitlog.Change;
+import io.tidewater.source.replica.Replica;
 import io.tidewater.source.replica.View;
 import io.tidewater.source.storage.KeyRange;
 import io.tidewater.source.storage.RowSnapshot;
@@ -13,16 +14,25 @@ import org.jspecify.annotations.Nullable;
  * over that. It never sees the statement's own changes.
  */
 public final class Scan implements AutoCloseable {
+    /** From so many locked rows on, and one in so many of those read, a cursor is cheaper than lookups. */
+    private static final int MANY_ROWS = 256;
+
+    private static final int DENSE = 8;
+
     private final View view;
+    private final Rereader rereader;
     private final long reader;
     private final List<Change.Row> own;
     private final RowSnapshot.@Nullable Cursor cursor;
     private @Nullable Version stored;
     private int nextOwn;
+    private long rowsRead;
+    private long rowsChecked;
 
-    /** Takes over the view. A range of one key is looked up, which unlike a seek can use the bloom filters. */
-    Scan(View view, long reader, KeyRange range, List<Change.Row> own) {
-        this.view = view;
+    /** A range of one key is looked up, which unlike a seek can use the bloom filters. */
+    Scan(Replica replica, long reader, KeyRange range, List<Change.Row> own) {
+        view = replica.view();
+        rereader = new Rereader(replica, range.to());
         this.reader = reader;
         this.own = own;
         boolean oneKey = Arrays.equals(range.to(), KeyRange.justAfter(range.from()));
@@ -55,11 +65,23 @@ public final class Scan implements AutoCloseable {
         return null;
     }
 
+    /** Whether it is cheap to show that the row last returned, and since locked, is still as it was. */
+    boolean isSurelyUnchanged(Version seen, long readerNow) {
+        if (++rowsChecked < MANY_ROWS || rowsChecked * DENSE < rowsRead) {
+            return false;
+        }
+        Version newest = rereader.read(seen.key(), readerNow);
+        return newest.lockedBy() == Version.UNLOCKED
+                && Arrays.equals(newest.row(), seen.row())
+                && Arrays.equals(newest.committed(), seen.committed());
+    }
+
     View view() {
         return view;
     }
 
     private @Nullable Version readStored() {
+        rowsRead++;
         return cursor != null && cursor.next() ? Version.stored(cursor.key(), cursor.value(), view, reader) : null;
     }
 
@@ -68,6 +90,7 @@ public final class Scan implements AutoCloseable {
         if (cursor != null) {
             cursor.close();
         }
+        rereader.close();
         view.close();
     }
 }

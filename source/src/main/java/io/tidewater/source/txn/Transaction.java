@@ -135,7 +135,7 @@ public final class Transaction {
 
     public synchronized Scan scan(KeyRange range) {
         checkAlive();
-        return new Scan(reign.replica.view(), id, range, range.isEmpty() ? List.of() : writes.latestIn(range));
+        return new Scan(reign.replica, id, range, range.isEmpty() ? List.of() : writes.latestIn(range));
     }
 
     /** Locks a key and returns what is there now. Follow it with {@link #write} or {@link #unlockUnwritten}. */
@@ -173,7 +173,7 @@ public final class Transaction {
         checkAlive();
         if (seen.lockedBy() == Version.UNLOCKED && writes.latest(seen.key()) == null) {
             acquire(seen.key());
-            if (reign.replica.isNewest(scan.view())) {
+            if (reign.replica.isNewest(scan.view()) || scan.isSurelyUnchanged(seen, id)) {
                 return seen;
             }
         }
