@@ -72,7 +72,9 @@ final class Pipeline {
             return;
         }
         if (batcher.hasCommits()) {
-            batcher.cut();
+            if (!publisher.isBackedUp()) {
+                batcher.cut();
+            }
         } else if (idle
                 && (publisher.hasMoreToServe()
                         || (caughtUpMicros.isPresent() && quiet.compareTo(options.heartbeatInterval()) >= 0))) {

@@ -27,6 +27,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Publisher {
     /** Reading waits while this many batches are unpublished. */
     private static final int MAX_QUEUED_BATCHES = 32;
+    /** Beyond this many, batches are cut only by size. */
+    private static final int USUAL_QUEUED_BATCHES = 4;
     /** Batches that are ready together share an entry up to this size, so that appends do not limit a catch-up. */
     private static final long MAX_MERGED_ROWS = 1_000_000;
 
@@ -89,6 +91,11 @@ final class Publisher {
 
     boolean isFull() {
         return queued.size() >= MAX_QUEUED_BATCHES;
+    }
+
+    /** Another small batch would only wait behind the others, and add an upload for a store that is already slow. */
+    boolean isBackedUp() {
+        return queued.size() >= USUAL_QUEUED_BATCHES;
     }
 
     boolean hasMoreToServe() {
