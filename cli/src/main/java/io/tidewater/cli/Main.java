@@ -19,6 +19,7 @@ import io.tidewater.cli.command.UpCommand;
 import io.tidewater.cli.command.UserCommand;
 import io.tidewater.cli.command.VerifyCommand;
 import io.tidewater.cli.command.VersionCommand;
+import io.tidewater.cli.node.HeadStart;
 import io.tidewater.objects.StoreException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -57,6 +58,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        HeadStart.take();
         CommandLine commands = new CommandLine(new Main());
         commandsFor(arguments).forEach(commands::addSubcommand);
         commands.registerConverter(Duration.class, plainly(Units::duration))

@@ -5,6 +5,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.Main;
+import io.tidewater.cli.node.HeadStart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -74,6 +75,7 @@ final class NodeProcesses {
         command.addAll(JavaOptions.of(config, node));
         if (JavaOptions.isPacked(config, node)) {
             command.addAll(classes.javaOptions(node));
+            command.add(HeadStart.javaOption(node.role()));
         }
         command.addAll(List.of(
                 "-Dlogback.configurationFile=logback-file.xml",
