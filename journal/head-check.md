@@ -1,5 +1,7 @@
 # The head check
 
+[Pins](pins.md) have since removed the second request from nearly every read. This page is about the two steps, which remain beneath them.
+
 ## The problem
 
 No read may show an older position than one that finished before it began, on any node, and nodes share nothing but the store.

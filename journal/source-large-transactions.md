@@ -36,8 +36,9 @@ One node with a 1 GB heap, single runs on a shared 32-core AMD EPYC at a load av
 Resident memory first climbed from 1.5 to 3.3 GB over those 5M-row steps, with a fixed 512 MB block cache and 128 MB memtables. Both now follow the heap's size, and malloc has 8 arenas.
 The last two steps then stayed between 0.9 and 1.6 GB. Small commits beside the 5M-row steps did flow, but pgbench fell seconds behind its schedule, which we could not separate from the machine's load.
 
-Of a large update's CPU, 60% is reading each row again after locking it, since the statement's snapshot is no longer the newest. Committers could tell long scans which keys they wrote instead.
-That was left, as no target depends on it.
+Of a large update's CPU, 60% is reading each row again after locking it, since the statement's snapshot is no longer the newest. At the peak on an overloaded machine, an update of 5M rows took 115 s, and a second one held the log
+until the backlog slowed every commit. Committers could tell long scans which keys they wrote, but that costs every commit something. Instead a dense scan now keeps a second cursor on the newest view, and steps it along.
+On a quiet machine the update then took 21 s at the peak. We have no quiet run from before, so the gain is not known.
 
 ## READ COMMITTED without row versions
 

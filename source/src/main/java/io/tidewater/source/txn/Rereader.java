@@ -8,8 +8,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the newest versions of ascending keys that lie close together. It steps from one to the next, at a tenth of the
- * cost of a lookup, and seeks only after another entry has been applied.
+ * Reads the newest versions of ascending keys that lie close together. It steps from one to the next, and
+ * seeks only after another entry has been applied.
  */
 final class Rereader implements AutoCloseable {
     private record Reading(View view, RowSnapshot.Cursor cursor) {}

@@ -1,0 +1,45 @@
+# One request for each read
+
+## The problem
+
+All five panels had the same median, 46 ms, though their queries take 3 to 20 ms. That was [the head check](head-check.md): one GET to find the next slot absent, and then one for the floor,
+since cleanup could have deleted that slot. Nothing else in a dashboard's wait was worth tuning. With the second GET simply removed, the check's own p99 had been 51 ms against 83.
+
+The two cannot overlap. Whatever the reader learns in parallel, its first request may land after the floor was raised and the slot deleted. So one answer must be unambiguous by itself.
+
+## The options
+
+Only pins were built. The two steps remain in the code as the fallback, and alone they are commit `5293832`. The other costs are counted, not measured.
+
+| option | why one GET is enough | cost |
+|---|---|---|
+| A lease: cleanup waits minutes after raising the floor | The reader looked at the floor seconds ago. | It trusts clocks. A suspended machine does not know how long it slept. |
+| Gates: an object for each position, deleted to move on | A gate that exists is positive proof. | 4 more objects a second, which makes 14.4 against a limit of 15. The deletion becomes the moment at which a position changes, so old and new query nodes would disagree. |
+| One pointer, replaced with `If-Match` | It names the position. | A fifth kind of request, 345,000 versions a day of one key in a versioned bucket, and the same disagreement. |
+| **Pins: a node asks cleanup to spare the next 128 slots** | A slot that was never deleted is absent only if it was never created. | A PUT for each node and log every 64 entries. Query nodes now write to the bucket. |
+
+A pin is a hazard pointer. The reader stores it and then reads the floor; cleanup reads the floor and then lists the pins. Writers, entries and positions are untouched, and it serves both logs.
+
+## Whose pin it is
+
+Nobody can tell a dead reader from a paused one, so a pin can never expire. Our first plan gave each process its own, and every crash would have kept 256 entries for ever.
+A pin now belongs to the node's name, and the next process's first pin ends it. What stays is bounded by the names that were ever used.
+
+That assumes that no two running nodes share a name, as Raft does. A node that has confirmed nothing for 5 s reads the floor in any case, so even a twin, or a cleaner of 0.1.0 that ignores pins,
+does harm only together with a pause of longer than the retention that the node's clock misses.
+
+## Figures
+
+FIGURES
+
+The 99th percentile is now set by the reads whose position moves during their check, and which so run their query a second time. So the two broad panels trail the others.
+
+## Checks
+
+Half of the simulation's seeds pin 3 or 12 slots, and the rest none. Its demand that all garbage goes now excepts each node's last pin and the slots in it, and nothing else.
+
+| rule removed | caught by |
+|---|---|
+| Cleanup spares pinned slots. | 10 of 1,000 seeds, with a position that moves back |
+| The floor is read after the pin is stored. | None of 1,000 seeds. `ChainTest` forces that race. |
+| A pin's end is respected. | None of 1,000 seeds. `MirrorFollowerTest` forces that. |
