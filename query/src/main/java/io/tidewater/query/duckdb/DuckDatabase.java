@@ -55,6 +55,10 @@ public final class DuckDatabase implements AutoCloseable {
         }
     }
 
+    public Shift newShift() {
+        return new Shift(handle);
+    }
+
     public DuckConnection connect() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment connection = arena.allocate(JAVA_LONG);

@@ -4,12 +4,14 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * A node's share of the machine for computing answers.
  *
  * @param memoryBytes DuckDB's working memory, for both lanes together
  * @param quickTime the processor time after which a query moves to the heavy lane
+ * @param spareThreads see {@link SpareThreads}
  * @param unsentBytes heap for results that their clients have yet to read
  * @param resultCacheBytes zero for no cache
  */
@@ -19,6 +21,7 @@ public record EngineLimits(
         int heavyQueries,
         Duration heavyTime,
         int heavyThreads,
+        int spareThreads,
         long memoryBytes,
         Path spillDirectory,
         long spillBytes,
@@ -53,14 +56,21 @@ public record EngineLimits(
         int cores = Runtime.getRuntime().availableProcessors();
         long heap = Runtime.getRuntime().maxMemory();
         long memory = context.get(Settings.QUERY_MEMORY).orElse(Math.max(heap / 2, 512L << 20));
-        long threads = Math.min(cores / 4, memory / MEMORY_FOR_EACH_THREAD);
+        long affordable = memory / MEMORY_FOR_EACH_THREAD;
+        OptionalLong chosen = context.get(Settings.QUERY_HEAVY_THREADS);
+        int threads = Math.clamp(chosen.orElse(Math.min(cores / 4, affordable)), 1, 1024);
+        // An eighth of the cores stays free, so that whatever wakes up finds one.
+        long most = chosen.isEmpty() && SpareThreads.arePossible()
+                ? Math.min(cores - Math.ceilDiv(cores, 8), affordable)
+                : 0;
         return new EngineLimits(
                 // More than the cores, because some of them will be waiting for the store.
                 Math.max(8, 2 * cores),
                 context.get(Settings.QUERY_QUICK_TIME),
                 Math.toIntExact(context.get(Settings.QUERY_HEAVY_QUERIES)),
                 context.get(Settings.QUERY_HEAVY_TIME),
-                Math.clamp(context.get(Settings.QUERY_HEAVY_THREADS).orElse(threads), 1, 1024),
+                threads,
+                Math.clamp(most - threads, 0, 1024),
                 memory,
                 context.self().dataDir().resolve("spill"),
                 context.get(Settings.QUERY_SPILL),

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.dialect.Engine;
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.duckdb.DuckDatabase;
+import io.tidewater.query.duckdb.Shift;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,7 +46,9 @@ final class Lane implements AutoCloseable {
         }
         Map<String, String> options = Map.of(
                 "threads",
-                Integer.toString(limits.heavyThreads()),
+                Integer.toString(limits.heavyThreads() + limits.spareThreads()),
+                "external_threads",
+                Integer.toString(1 + limits.spareThreads()),
                 "memory_limit",
                 limits.heavyBytes() + "B",
                 "temp_directory",
@@ -72,6 +75,10 @@ final class Lane implements AutoCloseable {
             connection.run("SET max_temp_directory_size = '" + spillBytes + "B'");
             connection.run("SET enable_external_access = false; SET lock_configuration = true");
         }
+    }
+
+    Shift newShift() {
+        return database.newShift();
     }
 
     long usedBytes() {

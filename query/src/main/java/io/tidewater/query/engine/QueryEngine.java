@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Starting again is safe because a query changes nothing and none of its rows has left.
  */
 public final class QueryEngine implements AutoCloseable {
+    /** DuckDB plans recursively. A thread's stack is only reserved until it is used. */
+    public static final long STACK_BYTES = 16 << 20;
+
     private static final long QUICK_INPUT_ROWS = 4_000_000;
 
     /** From this many rows on, the heavy lane's threads are worth having if they are free. */
@@ -42,6 +45,7 @@ public final class QueryEngine implements AutoCloseable {
     private final Lane quick;
     private final Lane heavy;
     private final Admission admission;
+    private final SpareThreads spareThreads;
     private final ResultCache results;
     private final LongAdder heavyRuns = new LongAdder();
 
@@ -50,6 +54,7 @@ public final class QueryEngine implements AutoCloseable {
         quick = Lane.quick(limits);
         heavy = Lane.heavy(limits);
         admission = new Admission(limits);
+        spareThreads = new SpareThreads(limits.spareThreads(), heavy::newShift, admission::isHeavyLaneIdle);
         results = new ResultCache(limits.resultCacheBytes());
     }
 
@@ -84,6 +89,7 @@ public final class QueryEngine implements AutoCloseable {
     @Override
     public void close() {
         admission.close();
+        spareThreads.close();
         quick.close();
         heavy.close();
     }

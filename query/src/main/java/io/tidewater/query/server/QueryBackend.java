@@ -21,9 +21,6 @@ import java.util.function.Supplier;
 
 /** Serves the databases {@code live} and {@code applied}. */
 public final class QueryBackend implements Backend {
-    /** DuckDB plans recursively, on the session's thread. The stack is only reserved until it is used. */
-    private static final long SESSION_STACK_BYTES = 16 << 20;
-
     private final Shared shared;
 
     public QueryBackend(
@@ -44,7 +41,7 @@ public final class QueryBackend implements Backend {
         return Thread.ofPlatform()
                 .name("session-", 0)
                 .daemon()
-                .stackSize(SESSION_STACK_BYTES)
+                .stackSize(QueryEngine.STACK_BYTES)
                 .factory();
     }
 
