@@ -37,6 +37,14 @@ public final class JavaOptions {
     private static final List<String> APPLY_OPTIONS = List.of(
             "-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m", "-XX:MaxHeapFreeRatio=90", "-XX:+UseTransparentHugePages");
 
+    private static final List<String> QUERY_OPTIONS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=30",
+            // Each new kind of query takes new branches, on many threads at once. Past the default limits the compiler
+            // stops correcting a method, which then runs 15 times slower until the node restarts.
+            "-XX:PerMethodRecompilationCutoff=10000",
+            "-XX:PerBytecodeRecompilationCutoff=10000");
+
     /** Nodes that share cores gain nothing from G1's threads. */
     private static final List<String> WHEN_CROWDED = List.of("-XX:+UseSerialGC", "-XX:+UseTransparentHugePages");
 
@@ -84,8 +92,7 @@ public final class JavaOptions {
             case SOURCE -> new Needs(Settings.SOURCE_HEAP, 3, 4096 * MB, SOURCE_OPTIONS);
             case CAPTURE -> new Needs(Settings.CAPTURE_HEAP, 3, 4096 * MB, List.of("-XX:+UseParallelGC"));
             case APPLY -> new Needs(Settings.APPLY_HEAP, 3, 8192 * MB, APPLY_OPTIONS);
-            case QUERY ->
-                new Needs(Settings.QUERY_HEAP, 8, 30_720 * MB, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+            case QUERY -> new Needs(Settings.QUERY_HEAP, 8, 30_720 * MB, QUERY_OPTIONS);
         };
     }
 
