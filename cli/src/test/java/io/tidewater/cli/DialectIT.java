@@ -68,6 +68,10 @@ class DialectIT {
                                     "generated", ExpressionGenerator.queries(SEED, EXPRESSIONS), "Europe/Berlin", 0),
                             pair.compare("nested", ExpressionGenerator.nestedQueries(SEED, EXPRESSIONS / 3), "UTC", 0));
                     Verdicts corners = pair.compare("corners", Corpus.queries("corners"), "UTC", 0);
+                    Verdicts idioms = pair.compare("idioms", Corpus.queries("idioms"), "America/New_York", 0);
+                    assertThat(idioms.same())
+                            .as("%s", idioms)
+                            .isEqualTo(Corpus.queries("idioms").size());
                     assertThat(pair.compare("errors", errors, "UTC", 0).failedAlike())
                             .hasSameSizeAs(errors);
                     assertThat(corners.wrong()).isEmpty();

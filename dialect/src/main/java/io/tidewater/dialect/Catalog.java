@@ -13,6 +13,11 @@ public interface Catalog {
      */
     Optional<Relation> relation(@Nullable String schema, String name);
 
+    /** The name that may stand before a schema's. */
+    default String database() {
+        return "";
+    }
+
     /** Whether the table's scans yield no row that fails their filter, so that a translation need not test it again. */
     default boolean appliesFilters(Relation.Table table) {
         return false;

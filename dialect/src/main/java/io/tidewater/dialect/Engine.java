@@ -26,7 +26,9 @@ public final class Engine {
                         export.operation().name(),
                         export.parameters().stream().map(Carriers::of).toList(),
                         Carriers.of(export.result()),
-                        carried -> call(export, carried)))
+                        (index, carried) ->
+                                Carriers.read(carried, export.parameters().get(index)),
+                        values -> call(export, values)))
                 .toList();
     }
 
@@ -40,11 +42,9 @@ public final class Engine {
         return new IllegalArgumentException(EngineErrors.carry(error), error);
     }
 
-    private static @Nullable Object call(FunctionTable.Export export, Object[] carried) {
+    private static @Nullable Object call(FunctionTable.Export export, Object[] values) {
         try {
-            var arguments = new Operation.Arguments(
-                    carried.length,
-                    i -> Carriers.read(carried[i], export.parameters().get(i)));
+            var arguments = new Operation.Arguments(values.length, i -> values[i]);
             Object result = Evaluator.run(export.operation(), arguments, export.result());
             return result == null ? null : Carriers.write(result, export.result());
         } catch (PgException e) {

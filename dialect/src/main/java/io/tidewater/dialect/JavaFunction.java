@@ -1,6 +1,8 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.value.NumericSums;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +10,18 @@ import org.jspecify.annotations.Nullable;
  * A scalar function that translations call where the engine's own would give another answer. It is deterministic and
  * thread-safe, and its result is null, without a call, if any argument is.
  *
+ * @param reader turns an argument, by its index, into what the body takes. Equal arguments may share one reading.
  * @param body may return null. If it throws, the query must fail with the exception's message.
  */
 public record JavaFunction(
-        String name, List<Carrier> parameters, Carrier result, Function<Object[], @Nullable Object> body) {
+        String name,
+        List<Carrier> parameters,
+        Carrier result,
+        BiFunction<Integer, Object, Object> reader,
+        Function<Object[], @Nullable Object> body) {
+
+    /** The fields of a {@link Carrier#STRUCT}. */
+    public static final int STRUCT_FIELDS = NumericSums.PARTS;
 
     /** A DuckDB type, and the class of its values in Java. */
     public enum Carrier {
@@ -24,6 +34,8 @@ public record JavaFunction(
         /** String. */
         VARCHAR,
         /** Long: microseconds since 1970. */
-        TIMESTAMP
+        TIMESTAMP,
+        /** long[], for a result alone: the bigints {@code f0}, {@code f1} and so on. */
+        STRUCT
     }
 }

@@ -64,7 +64,14 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"tools, UTC, 100", "tools, Europe/London, 100", "analysts, UTC, 80", "analysts, America/New_York, 80"})
+    @CsvSource({
+        "tools, UTC, 100",
+        "tools, Europe/London, 100",
+        "analysts, UTC, 80",
+        "analysts, America/New_York, 80",
+        "idioms, UTC, 100",
+        "idioms, America/New_York, 100"
+    })
     void queriesOfToolsAndAnalystsGetTheSameAnswer(String name, String zone, int percentAnswered) throws SQLException {
         List<Probe> queries = Corpus.queries(name);
         Verdicts verdicts = compare(name, queries, zone, 0);

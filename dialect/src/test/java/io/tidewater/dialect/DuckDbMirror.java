@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import com.google.common.primitives.Longs;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
@@ -210,15 +211,20 @@ final class DuckDbMirror implements AutoCloseable {
     private void register(JavaFunction function) throws SQLException {
         // The driver cannot write an infinite timestamp.
         boolean timestamp = function.result() == JavaFunction.Carrier.TIMESTAMP;
+        // Nor can it write a struct.
+        boolean struct = function.result() == JavaFunction.Carrier.STRUCT;
         try (var builder = DuckDBFunctions.scalarFunction()) {
             for (JavaFunction.Carrier carrier : function.parameters()) {
                 builder.withParameter(DuckDBColumnType.valueOf(carrier.name()));
             }
-            builder.withName(function.name() + (timestamp ? "_micros" : ""))
+            builder.withName(function.name() + (timestamp ? "_micros" : struct ? "_text" : ""))
                     .withReturnType(
                             timestamp
                                     ? DuckDBColumnType.BIGINT
-                                    : DuckDBColumnType.valueOf(function.result().name()))
+                                    : struct
+                                            ? DuckDBColumnType.VARCHAR
+                                            : DuckDBColumnType.valueOf(
+                                                    function.result().name()))
                     .withNullInNullOut()
                     .withVectorizedFunction((input, output) -> input.stream().forEach(row -> {
                         Object[] arguments = IntStream.range(
@@ -230,9 +236,20 @@ final class DuckDbMirror implements AutoCloseable {
                                 row,
                                 Arrays.asList(arguments).contains(null)
                                         ? null
-                                        : function.body().apply(arguments));
+                                        : function.body()
+                                                .apply(IntStream.range(0, arguments.length)
+                                                        .mapToObj(i -> function.reader()
+                                                                .apply(i, arguments[i]))
+                                                        .toArray()));
                     }))
                     .register(duck);
+        }
+        if (struct) {
+            String fields = IntStream.range(0, JavaFunction.STRUCT_FIELDS)
+                    .mapToObj(i ->
+                            "f%d := string_split(%s_text(a), ' ')[%d]::BIGINT".formatted(i, function.name(), i + 1))
+                    .collect(Collectors.joining(", "));
+            Corpus.execute(duck, "CREATE MACRO " + function.name() + "(a) AS struct_pack(" + fields + ")");
         }
         if (timestamp) {
             String names = IntStream.range(0, function.parameters().size())
@@ -264,6 +281,7 @@ final class DuckDbMirror implements AutoCloseable {
 
             case Long number -> vector.setLong(row, number);
             case Double number -> vector.setDouble(row, number);
+            case long[] fields -> vector.setString(row, Longs.join(" ", fields));
             default -> vector.setString(row, (String) value);
         }
     }

@@ -54,7 +54,10 @@ public final class Analysis {
 
     public static Result of(Query query, List<Integer> parameterOids, ZoneId zone, Catalog catalog) {
         var analysis = new Analysis(parameterOids, zone, catalog);
-        Rows rows = analysis.queries.analyze(query, Scope.TOP).known(analysis.functions);
+        Rows rows = analysis.queries
+                .analyze(query, Scope.TOP)
+                .known(analysis.functions)
+                .inSequence();
         if (rows.columns().isEmpty()) {
             throw PgException.unsupported("a result without columns");
         } else if (rows.columns().size() > MAX_COLUMNS) {

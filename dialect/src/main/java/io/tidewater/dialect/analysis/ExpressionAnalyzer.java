@@ -240,8 +240,9 @@ final class ExpressionAnalyzer {
     private Expr arrayOf(Rows rows) {
         Input input = rows.asInput(functions);
         Expr element = input.names().columns().getFirst().value();
-        Expr elements =
-                functions.resolve("array_agg", List.of(element)).build(Aggregate.Clauses.NONE.ordered(input.order()));
+        Expr elements = functions
+                .resolve("array_agg", List.of(element))
+                .build(Aggregate.Clauses.NONE.ordered(input.knownOrder().keys()));
         var aggregation = new Aggregation(functions, input, List.of(List.of()));
         Expr array = Choices.coalesce(
                 functions, List.of(aggregation.rewrite(elements), new Expr.Constant(List.of(), elements.type())));

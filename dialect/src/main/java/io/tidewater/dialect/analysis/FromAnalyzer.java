@@ -25,7 +25,9 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +48,10 @@ final class FromAnalyzer {
         Input all = sources.isEmpty() ? Input.ONE_ROW : item(sources.getFirst(), Namespace.EMPTY);
         for (Source source : Iterables.skip(sources, 1)) {
             Input next = item(source, all.names());
-            all = new Input(
+            all = all.joined(
+                    next,
                     new Plan.Join(JoinType.INNER, all.plan(), next.plan(), List.of()),
-                    all.names().plus(next.names()),
-                    List.of());
+                    all.names().plus(next.names()));
         }
         return all;
     }
@@ -81,6 +83,13 @@ final class FromAnalyzer {
     }
 
     private Input table(Source.Table source) {
+        if (source.database() != null && !source.database().equals(analysis.catalog.database())) {
+            throw new PgException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "cross-database references are not implemented: \"%s.%s.%s\""
+                                    .formatted(source.database(), source.schema(), source.name()))
+                    .at(source.offset());
+        }
         Supplier<Input> common = source.schema() == null ? outer.commonTables().get(source.name()) : null;
         if (common != null) {
             return aliased(common.get(), source.name(), source.alias());
@@ -101,11 +110,8 @@ final class FromAnalyzer {
                         source.alias());
                 yield source.alias() != null
                         ? rows
-                        : new Input(
-                                rows.plan(),
-                                Namespace.of(new Namespace.Table(
-                                        view.schema(), view.name(), rows.names().columns(), List.of(), false, false)),
-                                rows.order());
+                        : rows.under(Namespace.of(new Namespace.Table(
+                                view.schema(), view.name(), rows.names().columns(), List.of(), false, false)));
             }
             case Relation.Table table -> scan(table, source);
         };
@@ -140,20 +146,12 @@ final class FromAnalyzer {
             }
         }
         Input named = aliased(
-                new Input(new Plan.Scan(table, slots), Namespace.of("", columns), List.of()),
+                new Input(new Plan.Scan(table, slots), Namespace.of("", columns), List.of(), Sequence.ofTable(key)),
                 source.name(),
                 source.alias());
         Namespace.Table visible = named.names().tables().getFirst();
-        return new Input(
-                named.plan(),
-                Namespace.of(new Namespace.Table(
-                        source.alias() == null ? table.schema() : "",
-                        visible.name(),
-                        visible.columns(),
-                        key,
-                        false,
-                        false)),
-                List.of());
+        return named.under(Namespace.of(new Namespace.Table(
+                source.alias() == null ? table.schema() : "", visible.name(), visible.columns(), key, false, false)));
     }
 
     private Input function(Source.Function source, Scope scope) {
@@ -187,7 +185,7 @@ final class FromAnalyzer {
         columns.forEach(column -> ExpressionAnalyzer.refuseAggregates(column.value(), "functions in FROM"));
         boolean scalar = columns.size() == 1 && !source.ordinality();
         if (source.ordinality()) {
-            columns.add(new NamedValue("ordinality", ordinality(columns)));
+            columns.add(new NamedValue("ordinality", Rows.ordinality(functions, columns)));
         }
         Input rows = aliased(
                 scalar
@@ -195,10 +193,8 @@ final class FromAnalyzer {
                         : Rows.of(Plan.Values.ONE_ROW, List.of(), columns).asInput(functions),
                 name,
                 source.alias());
-        return new Input(
-                rows.plan(),
-                Namespace.of(new Namespace.Table("", name, rows.names().columns(), List.of(), false, scalar)),
-                List.of());
+        return rows.under(
+                Namespace.of(new Namespace.Table("", name, rows.names().columns(), List.of(), false, scalar)));
     }
 
     /** The members of JSON objects, as the columns of a definition list. */
@@ -230,7 +226,9 @@ final class FromAnalyzer {
                     .analyze(new Node.Cast(new Node.Parameter(0), type));
             columns.add(new NamedValue(name, value, CastAnalyzer.modifier(type)));
         }
-        return Rows.of(rows.plan(), List.of(), columns).asInput(functions).named(alias.name(), List.of());
+        return new Rows(Plan.Select.of(rows.plan(), List.of(), List.of()), columns, rows.sequence())
+                .asInput(functions)
+                .named(alias.name(), List.of());
     }
 
     /** A series of integers streams, however long it is. */
@@ -246,17 +244,6 @@ final class FromAnalyzer {
                         List.of(column.with(Casts.explicit(
                                 functions, series.slot(), column.value().type()))))
                 .asInput(functions);
-    }
-
-    private Expr ordinality(List<NamedValue> columns) {
-        Stream<Expr> lengths = columns.stream()
-                .flatMap(column -> column.value().parts().stream())
-                .filter(part -> part.isCallOf(Core.UNNEST))
-                .map(set -> functions.call("cardinality", set.children().getFirst()));
-        List<Expr> all = lengths.toList();
-        return functions.inline(
-                "generate_series(1, $1::int8)",
-                List.of(all.isEmpty() ? Expr.integer(1) : Comparisons.extreme(functions, true, all)));
     }
 
     private Input join(Source.Join join, Namespace before) {
@@ -281,10 +268,34 @@ final class FromAnalyzer {
                 yield merge(join.type(), left.names(), right.names(), names, on);
             }
         };
-        var plan = new Plan.Join(join.type(), left.plan(), right.plan(), on);
+        var plan = join.type() == JoinType.LEFT
+                        && on.stream().anyMatch(each -> asksOfBoth(each, left.plan(), right.plan()))
+                ? new Plan.Join(JoinType.LEFT, left.plan(), filtered(right.plan(), on), List.of())
+                : new Plan.Join(join.type(), left.plan(), right.plan(), on);
         Namespace tables = (plan.keepsRight() ? left.names().padded() : left.names())
                 .plus(plan.keepsLeft() ? right.names().padded() : right.names());
-        return new Input(plan, new Namespace(tables.tables(), columns), List.of());
+        return left.joined(right, plan, new Namespace(tables.tables(), columns));
+    }
+
+    /** Whether a subquery uses both sides, which the engine allows only in an inner or lateral join. */
+    private static boolean asksOfBoth(Expr condition, Plan left, Plan right) {
+        return condition.contains(part -> {
+            if (!(part instanceof Expr.Subquery subquery)) {
+                return false;
+            }
+            Set<Expr> used = new HashSet<>(subquery.parts());
+            subquery.query().walk(step -> step.expressions().forEach(each -> used.addAll(each.parts())));
+            return !Collections.disjoint(used, left.slots()) && !Collections.disjoint(used, right.slots());
+        });
+    }
+
+    private static Plan filtered(Plan rows, List<Expr> conditions) {
+        return Plan.Select.of(
+                rows,
+                conditions,
+                rows.slots().stream()
+                        .map(slot -> new Plan.Projection(slot, slot))
+                        .toList());
     }
 
     /** The columns of a join by USING, whose conditions it adds to {@code on}. */

@@ -13,12 +13,34 @@ import java.util.function.UnaryOperator;
  * @param order the order that a subquery gave them. SQL does not promise to keep it, but PostgreSQL does keep it, and
  *     queries lean on that.
  */
-record Input(Plan plan, Namespace names, List<SortKey> order) {
-    static final Input ONE_ROW = new Input(Plan.Values.ONE_ROW, Namespace.EMPTY, List.of());
+record Input(Plan plan, Namespace names, List<SortKey> order, Sequence sequence) {
+    static final Input ONE_ROW = new Input(Plan.Values.ONE_ROW, Namespace.EMPTY);
+
+    Input(Plan plan, Namespace names) {
+        this(plan, names, List.of(), Sequence.NONE);
+    }
+
+    Input under(Namespace others) {
+        return new Input(plan, others, order, sequence);
+    }
+
+    /** All that is known of the rows' order. */
+    Sequence knownOrder() {
+        return order.isEmpty() ? sequence : Sequence.by(order);
+    }
+
+    /** The join of these rows to others. */
+    Input joined(Input right, Plan.Join join, Namespace both) {
+        return new Input(
+                join,
+                both,
+                List.of(),
+                join.keepsRight() ? Sequence.NONE : knownOrder().then(right.knownOrder()));
+    }
 
     /** Under a table's name, and new names for the first of its columns. */
     Input named(String table, List<String> columns) {
-        return new Input(plan, Namespace.of(table, NamedValue.rename(table, names.columns(), columns)), order);
+        return under(Namespace.of(table, NamedValue.rename(table, names.columns(), columns)));
     }
 
     /** The same columns, read from the matching slots of another plan. */
@@ -28,7 +50,7 @@ record Input(Plan plan, Namespace names, List<SortKey> order) {
         List<NamedValue> columns = names.columns().stream()
                 .map(column -> column.with(moved.apply(column.value())))
                 .toList();
-        return new Input(other, Namespace.of("", columns), SortKey.map(order, moved));
+        return new Input(other, Namespace.of("", columns), SortKey.map(order, moved), sequence.map(moved));
     }
 
     private static Expr move(Expr value, List<Slot> from, List<Slot> to) {

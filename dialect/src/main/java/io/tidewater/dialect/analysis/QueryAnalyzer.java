@@ -47,7 +47,9 @@ final class QueryAnalyzer {
         };
         Plan.Select plan = rows.select();
         return new Rows(
-                new Plan.Select(with, plan.from(), plan.where(), plan.outputs(), plan.arrangement()), rows.columns());
+                new Plan.Select(with, plan.from(), plan.where(), plan.outputs(), plan.arrangement()),
+                rows.columns(),
+                rows.sequence());
     }
 
     private Scope define(Query query, Scope outer, List<CommonTable> with) {
@@ -158,7 +160,7 @@ final class QueryAnalyzer {
         List<NamedValue> columns = all.names().columns().stream()
                 .map(column -> column.with(distinct.rewrite(column.value())))
                 .toList();
-        return new Input(distinct.plan(List.of()), Namespace.of("", columns), List.of());
+        return new Input(distinct.plan(List.of()), Namespace.of("", columns));
     }
 
     /** INTERSECT or EXCEPT for types that the engine cannot compare: groups both sides' rows, and counts each side's. */
@@ -172,8 +174,7 @@ final class QueryAnalyzer {
                             .toList());
         };
         var both = new Plan.Combination(SetOperator.UNION, true, marked.apply(left, 1), marked.apply(right, 0));
-        var groups =
-                new Aggregation(functions, new Input(both, Namespace.EMPTY, List.of()), List.of(List.copyOf(slots)));
+        var groups = new Aggregation(functions, new Input(both, Namespace.EMPTY), List.of(List.copyOf(slots)));
         List<NamedValue> columns = IntStream.range(0, slots.size())
                 .mapToObj(i -> new NamedValue(left.columns().get(i).name(), groups.rewrite(slots.get(i))))
                 .toList();
@@ -188,7 +189,7 @@ final class QueryAnalyzer {
                                 .toList())
                 .asInput(functions);
         return new Input(
-                repeated.plan(), Namespace.of("", repeated.names().columns().subList(0, slots.size())), List.of());
+                repeated.plan(), Namespace.of("", repeated.names().columns().subList(0, slots.size())));
     }
 
     private boolean isOwnKey(Slot slot) {
@@ -209,8 +210,7 @@ final class QueryAnalyzer {
         return new Input(
                 new Plan.Values(
                         slots, rows.stream().map(row -> cast(row, slots)).toList()),
-                Namespace.of("", columns),
-                List.of());
+                Namespace.of("", columns));
     }
 
     private List<SqlType> commonTypes(String construct, List<List<Expr>> rows) {
@@ -247,7 +247,7 @@ final class QueryAnalyzer {
         List<NamedValue> columns = IntStream.range(0, slots.size())
                 .mapToObj(i -> new NamedValue(naming.columns().get(i).name(), slots.get(i)))
                 .toList();
-        return new Input(plan, Namespace.of("", columns), List.of());
+        return new Input(plan, Namespace.of("", columns));
     }
 
     private void requireOwnKeys(List<Slot> slots) {

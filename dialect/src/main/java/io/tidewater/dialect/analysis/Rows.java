@@ -1,24 +1,30 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.function.Casts;
+import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * An analyzed query whose columns are still expressions, so that its user can cast them or take them apart.
  *
  * @param select without outputs
  */
-record Rows(Plan.Select select, List<NamedValue> columns) {
+record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
     static Rows of(Plan from, List<Expr> where, List<NamedValue> columns) {
-        return new Rows(Plan.Select.of(from, where, List.of()), columns);
+        return new Rows(Plan.Select.of(from, where, List.of()), columns, Sequence.NONE);
     }
 
     List<Expr> values() {
@@ -30,11 +36,51 @@ record Rows(Plan.Select select, List<NamedValue> columns) {
                 select,
                 columns.stream()
                         .map(column -> column.with(Casts.known(functions, column.value())))
-                        .toList());
+                        .toList(),
+                sequence);
     }
 
     Plan.Select project(List<Expr> values) {
         return select.projecting(values.stream().map(Projection::of).toList());
+    }
+
+    /** For a result, whose order shows. */
+    Rows inSequence() {
+        if (!sequence.whole()) {
+            return this;
+        }
+        Plan.Arrangement unsorted = select.arrangement();
+        var sorted = new Plan.Arrangement(unsorted.distinctOn(), sequence.keys(), unsorted.limit(), unsorted.offset());
+        return new Rows(
+                new Plan.Select(select.with(), select.from(), select.where(), select.outputs(), sorted),
+                columns,
+                Sequence.NONE);
+    }
+
+    /** The number of each row that the set-returning functions among the columns make. */
+    static Expr ordinality(Functions functions, List<NamedValue> columns) {
+        List<Expr> lengths = sets(columns)
+                .map(set -> functions.call("cardinality", Choices.once(set)))
+                .toList();
+        return lengths.isEmpty()
+                ? new Expr.Constant(1L, SqlType.INT8)
+                : Call.of(Core.ORDINALS, SqlType.INT8, Comparisons.extreme(functions, true, lengths));
+    }
+
+    private static Stream<Expr> sets(List<NamedValue> columns) {
+        return columns.stream()
+                .flatMap(column -> column.value().parts().stream())
+                .filter(part -> part.isCallOf(Core.UNNEST))
+                .map(set -> set.children().getFirst());
+    }
+
+    private Sequence withSets(Functions functions) {
+        if (sets(columns).findAny().isEmpty()
+                || sets(columns).anyMatch(set -> Choices.isVolatile(set) || Core.returnsSet(set))) {
+            return sequence;
+        }
+        Sequence elements = Sequence.by(List.of(SortKey.ascending(ordinality(functions, columns))));
+        return select.from().equals(Plan.Values.ONE_ROW) ? elements : sequence.then(elements);
     }
 
     /** These rows as an item of a FROM clause. */
@@ -52,6 +98,7 @@ record Rows(Plan.Select select, List<NamedValue> columns) {
                                 : output.apply(column.value())))
                 .toList();
         List<SortKey> order = SortKey.map(select.arrangement().order(), output);
-        return new Input(select.projecting(List.copyOf(outputs)), Namespace.of("", named), order);
+        Sequence known = withSets(functions).map(output);
+        return new Input(select.projecting(List.copyOf(outputs)), Namespace.of("", named), order, known);
     }
 }

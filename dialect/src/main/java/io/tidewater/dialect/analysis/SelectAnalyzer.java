@@ -69,6 +69,10 @@ final class SelectAnalyzer {
                 .toList();
         checkDistinctOn();
         if (!select.groupingSets().isEmpty() || select.having() != null || needed().anyMatch(Aggregation::isNeededBy)) {
+            if (!from.sequence().keys().isEmpty()) {
+                rewrite(from.sequence()::inAggregates);
+                having = from.sequence().inAggregates(having);
+            }
             group(
                     select.groupingSets().stream()
                             .map(set -> set.stream()
@@ -76,6 +80,8 @@ final class SelectAnalyzer {
                                     .toList())
                             .toList(),
                     having);
+        } else if (!from.knownOrder().keys().isEmpty()) {
+            rewrite(from.knownOrder()::inWindows);
         }
         if (select.distinct()) {
             removeDuplicates();
@@ -160,7 +166,7 @@ final class SelectAnalyzer {
         var aggregation = new Aggregation(functions, from, keys);
         rewrite(aggregation::rewrite);
         List<Expr> kept = Core.conjuncts(aggregation.rewrite(having));
-        from = new Input(aggregation.plan(where), Namespace.EMPTY, List.of());
+        from = new Input(aggregation.plan(where), Namespace.EMPTY);
         where = kept;
     }
 
@@ -171,8 +177,7 @@ final class SelectAnalyzer {
                 .filter(Core::returnsSet)
                 .forEach(key -> expanded.computeIfAbsent(key, Plan.Projection::of));
         var elements = Plan.Select.of(Plan.Values.ONE_ROW, List.of(), List.copyOf(expanded.values()));
-        from = new Input(
-                new Plan.Join(Source.JoinType.INNER, from.plan(), elements, List.of()), from.names(), List.of());
+        from = new Input(new Plan.Join(Source.JoinType.INNER, from.plan(), elements, List.of()), from.names());
         UnaryOperator<Expr> replace =
                 value -> expanded.containsKey(value) ? expanded.get(value).slot() : value;
         rewrite(replace);
@@ -197,10 +202,10 @@ final class SelectAnalyzer {
                         outputs.stream(),
                         needed().filter(value -> !outputs.contains(value)).distinct())
                 .toList();
-        from = Rows.of(
-                        from.plan(),
-                        where,
-                        needed.stream().map(value -> new NamedValue("", value)).toList())
+        from = new Rows(
+                        Plan.Select.of(from.plan(), where, List.of()),
+                        needed.stream().map(value -> new NamedValue("", value)).toList(),
+                        from.knownOrder())
                 .asInput(functions);
         where = List.of();
         List<Expr> computed =
@@ -212,6 +217,7 @@ final class SelectAnalyzer {
     }
 
     private Rows finish() {
+        refuseSetsBesideDistinctOn();
         boolean windowed = needed().anyMatch(value -> value.contains(Aggregate.class::isInstance));
         if (needed().anyMatch(value -> Core.returnsSet(value) || Choices.isVolatile(value))
                 || (windowed && !distinctOn.isEmpty())) {
@@ -222,7 +228,8 @@ final class SelectAnalyzer {
         if (query.withTies()) {
             keepThroughRank(functions.inline("$1 + coalesce($2, 0)", List.of(limit, offset)));
         }
-        List<SortKey> keys = order.isEmpty() && !windowed ? from.order() : orderKeys();
+        List<SortKey> keys =
+                !order.isEmpty() ? from.sequence().after(orderKeys()) : windowed ? List.of() : from.order();
         var arrangement = new Plan.Arrangement(
                 distinctOn.stream()
                         .map(value -> Comparisons.equalityKey(functions, value))
@@ -230,7 +237,23 @@ final class SelectAnalyzer {
                 keys,
                 query.withTies() ? Expr.nothing(SqlType.INT8) : limit,
                 offset);
-        return new Rows(new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement), columns);
+        var rows = new Rows(
+                new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement),
+                columns,
+                keys.isEmpty() && !windowed ? from.sequence() : Sequence.NONE);
+        return arrangement.isCut() || !distinctOn.isEmpty() ? rows.inSequence() : rows;
+    }
+
+    /** PostgreSQL would pick its rows first, and expand them afterward. */
+    private void refuseSetsBesideDistinctOn() {
+        if (!distinctOn.isEmpty()
+                && !order.isEmpty()
+                && needed().anyMatch(Core::returnsSet)
+                && Stream.concat(distinctOn.stream(), order.stream().map(SortKey::value))
+                        .noneMatch(Core::returnsSet)) {
+            throw PgException.unsupported("a set-returning function beside DISTINCT ON and ORDER BY")
+                    .withHint("Put the DISTINCT ON in a subquery.");
+        }
     }
 
     private List<SortKey> orderKeys() {

@@ -10,11 +10,11 @@ import io.tidewater.dialect.value.NumericSums;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PrintedType;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +72,7 @@ final class AggregateFunctions {
                         .map(Numerics::parse)
                         .reduce(Numerics::add)
                         .orElse(null));
-        table.scalar("#limbs(numeric) text").java((Number value) -> NumericSums.split(value));
-        table.scalar("#integers_of(text) int8[]").sql("CAST(string_split($0, ' ') AS BIGINT[])");
-        table.scalar("#limb(int8[], int4) int8").sql("list_extract($0, $1)");
+        table.scalar("#limbs(text) record").java((String value) -> NumericSums.split(value));
         table.scalar("#sum_of_limbs(text[], int8, int8) numeric")
                 .java((List<String> limbs, Long scale, Long specials) -> NumericSums.join(limbs, scale, specials));
         table.scalar("#whole_months(interval) int8").sql("(year($0) * 12 + month($0))");
@@ -118,17 +116,22 @@ final class AggregateFunctions {
         if (site.clauses().distinct()) {
             return site.call("#sum_of_texts", Core.relabel(site.gather("array_agg", site.at(0)), SqlType.TEXT.array()));
         }
-        Expr parts = site.call("#integers_of", site.call("#limbs", site.at(0)));
+        if (site.at(0).isKnownEarly()) {
+            return site.inline("$1 * nullif($2, 0)", site.at(0), site.gather("count", site.at(0)));
+        }
+        List<Expr> parts = Core.fields(Call.of(
+                FunctionTable.operation("#limbs"),
+                SqlType.record(Collections.nCopies(NumericSums.PARTS, new SqlType.Field("", SqlType.INT8))),
+                TextForms.print(site.functions(), site.at(0))));
         SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
-        IntFunction<Expr> part = index -> site.call("#limb", parts, Expr.integer(index + 1));
         List<Expr> limbs = IntStream.range(0, NumericSums.LIMBS)
-                .mapToObj(i -> site.cast(site.aggregate("sum", wide, part.apply(i)), SqlType.TEXT))
+                .mapToObj(i -> site.cast(site.aggregate("sum", wide, parts.get(i)), SqlType.TEXT))
                 .toList();
         return site.call(
                 "#sum_of_limbs",
                 Core.array(SqlType.TEXT, limbs),
-                site.aggregate("max", SqlType.INT8, part.apply(NumericSums.LIMBS)),
-                site.aggregate("bit_or", SqlType.INT8, part.apply(NumericSums.LIMBS + 1)));
+                site.aggregate("max", SqlType.INT8, parts.get(NumericSums.LIMBS)),
+                site.aggregate("bit_or", SqlType.INT8, parts.get(NumericSums.LIMBS + 1)));
     }
 
     private static Expr sumOfIntervals(Site site) {

@@ -16,10 +16,11 @@ import java.util.Optional;
  * PostgreSQL shows all its digits; how many it shows is a step function of the dividend.
  */
 final class ExactQuotients {
-    /** The dividend is written once for each step. */
-    private static final int MAX_DIVIDEND_SIZE = 40;
 
     private static final int MAX_FACTOR_SCALE = 9;
+
+    /** Two such numbers and their sum fit a bigint. */
+    private static final int MAX_WHOLE_DIGITS = 17;
 
     private ExactQuotients() {}
 
@@ -29,9 +30,7 @@ final class ExactQuotients {
                 || divisor.signum() == 0
                 || !dividend.type().isFixed()
                 || dividend.isKnownEarly()
-                || !site.at(0).isRepeatable()
-                || Core.returnsSet(dividend)
-                || Call.size(site.at(0)) > MAX_DIVIDEND_SIZE) {
+                || !Decimals.isCheapToRepeat(site.at(0))) {
             return Optional.empty();
         }
         BigDecimal factor = BigDecimal.ONE
@@ -62,6 +61,42 @@ final class ExactQuotients {
                         "greatest($1, $2)",
                         Choices.when(site.functions(), conditions, scales),
                         Decimals.scale(site.at(0)))));
+    }
+
+    /**
+     * The floor or ceiling of a decimal over a whole constant, as in buckets of time. Where PostgreSQL's quotient has too
+     * many digits to be rounded up to a whole number, that is a division of integers.
+     *
+     * @param exactly the same, computed by Java
+     */
+    static Expr whole(Site site, Expr exactly, RoundingMode mode) {
+        if (!(site.at(0) instanceof Call quotient && quotient.isCallOf(FunctionTable.operation("#divide")))) {
+            return exactly;
+        }
+        Expr dividend = quotient.argument(0);
+        if (!(quotient.argument(1).constant() instanceof BigDecimal divisor)
+                || divisor.signum() <= 0
+                || divisor.stripTrailingZeros().scale() > 0
+                || divisor.precision() > MAX_WHOLE_DIGITS
+                || !dividend.type().isFixed()
+                || Decimals.wholeDigits(dividend.type()) >= SqlType.MAX_FIXED_DIGITS
+                || !Decimals.isCheapToRepeat(dividend)) {
+            return exactly;
+        }
+        int needed = dividend.type().scale() + divisor.precision();
+        BigDecimal limit = BigDecimal.TEN.pow(MAX_WHOLE_DIGITS);
+        while (limit.signum() > 0 && scale(limit, divisor) < needed) {
+            limit = limit.divide(BigDecimal.TEN, 0, RoundingMode.DOWN);
+        }
+        Expr below = site.inline(
+                mode == RoundingMode.FLOOR ? "floor($1)::int8" : "ceil($1)::int8 + ($2::int8 - 1)",
+                dividend,
+                number(divisor));
+        SqlType type = SqlType.numeric(Decimals.wholeDigits(dividend.type()) + 1, 0);
+        return Core.when(
+                site.inline("abs($1) < $2", dividend, number(limit)),
+                site.cast(site.call("#floor_divide", below, site.cast(number(divisor), SqlType.INT8)), type),
+                site.cast(exactly, type));
     }
 
     /** The least dividend whose group of four digits at this power of 10,000 exceeds the divisor's leading group. */

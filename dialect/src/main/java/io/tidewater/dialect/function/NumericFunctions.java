@@ -24,7 +24,7 @@ final class NumericFunctions {
     private static final Operation SUBTRACT = exact("($0 - $1)", Numerics::subtract);
     private static final Operation MULTIPLY = exact("CAST($0 * $1 AS $T)", Numerics::multiply);
     private static final Operation NEGATE = exact("(- $0)", Numerics::negate);
-    private static final Operation ABS = exact("abs($0)", Numerics::abs);
+    static final Operation ABS = exact("abs($0)", Numerics::abs);
     private static final Operation FLOOR =
             exact("CAST(floor($0) AS $T)", value -> Numerics.round(value, 0, RoundingMode.FLOOR));
     private static final Operation CEILING =
@@ -116,6 +116,7 @@ final class NumericFunctions {
         table.scalar("#fit_decimal(numeric, int4, int4) numeric")
                 .java((Number a, Long precision, Long scale) ->
                         Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
+        table.scalar("#floor_divide(int8, int8) int8").sql("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))");
         table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
         table.scalar("#bound(numeric, int4, int4, text) numeric")
                 .java((Number a, Long precision, Long scale, String mode) ->
@@ -180,13 +181,13 @@ final class NumericFunctions {
 
     private static Expr whole(Site site, Operation decimal, RoundingMode mode) {
         Expr value = Decimals.value(site.at(0));
-        return value.type().isFixed()
-                ? Call.of(
-                        decimal,
-                        Decimals.result(Decimals.wholeDigits(value.type()) + 1, 0)
-                                .orElseThrow(),
-                        value)
-                : site.call("#round", value, Expr.integer(0), Expr.text(mode.name()));
+        if (!value.type().isFixed()) {
+            return ExactQuotients.whole(
+                    site, site.call("#round", value, Expr.integer(0), Expr.text(mode.name())), mode);
+        }
+        SqlType type =
+                Decimals.result(Decimals.wholeDigits(value.type()) + 1, 0).orElseThrow();
+        return Decimals.narrowly(value, each -> Call.of(decimal, type, each));
     }
 
     private static Operation exact(String sql, BinaryOperator<Number> body) {

@@ -5,6 +5,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
@@ -15,7 +16,9 @@ import io.tidewater.pgwire.UserType;
 import io.tidewater.pgwire.codec.Inet;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -60,6 +63,12 @@ final class OpaqueFunctions {
             }
             return new BigDecimal(CharMatcher.anyOf("$,").removeFrom(text));
         });
+        table.scalar("#numeric_to_money(numeric) money").java((Number amount) -> {
+            BigDecimal cents = Numerics.finite(amount).movePointRight(2).setScale(0, RoundingMode.HALF_UP);
+            BigDecimal rounded = BigDecimal.valueOf(cents.longValueExact(), 2);
+            return String.format(Locale.US, "%s$%,.2f", rounded.signum() < 0 ? "-" : "", rounded.abs());
+        });
+        table.scalar("#T_to_money(T)").over("int4 int8").as("$1::numeric::money");
         table.scalar("#bits_to_int4(text, int4) int4")
                 .java((String text, Long length) -> (int) bits(text, length, Integer.SIZE));
         table.scalar("#bits_to_int8(text, int4) int8")

@@ -30,6 +30,15 @@ final class TimeFieldFunctions {
             TimeField.ISODOW, "isodow($0)",
             TimeField.DOY, "dayofyear($0)");
 
+    /** The engine's year has 360 days, and PostgreSQL's five and a quarter more. */
+    private static final Map<TimeField, String> ENGINE_INTERVAL_FIELDS = Map.of(
+            TimeField.MINUTE, "minute($0)",
+            TimeField.HOUR, "hour($0)",
+            TimeField.DAY, "day($0)",
+            TimeField.MONTH, "month($0)",
+            TimeField.YEAR, "year($0)",
+            TimeField.EPOCH, "add(epoch_us($0), year($0) * %d)".formatted(Timestamps.DAY * 21 / 4));
+
     private TimeFieldFunctions() {}
 
     static void define(FunctionTable table) {
@@ -93,7 +102,9 @@ final class TimeFieldFunctions {
             }
             return Timestamps.isFinite(at) ? field.read(at) : null;
         });
-        table.scalar("#" + field + "(interval) int8").java((Interval span) -> field.read(span));
+        Definition ofInterval = table.scalar("#" + field + "(interval) int8");
+        String inEngine = ENGINE_INTERVAL_FIELDS.get(field);
+        (inEngine == null ? ofInterval : ofInterval.fast(inEngine)).java((Interval span) -> field.read(span));
     }
 
     /** The fields of the session zone's offset at an instant. */

@@ -1,12 +1,16 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.TimeField;
 import io.tidewater.dialect.value.TimeFormat;
 import io.tidewater.dialect.value.TimeReader;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.DateTimes;
 import io.tidewater.pgwire.codec.Interval;
+import java.util.Optional;
 
 /** The clock, and making, comparing and formatting dates and times. */
 final class TimeFunctions {
@@ -64,11 +68,9 @@ final class TimeFunctions {
     }
 
     private static void formatting(FunctionTable table) {
-        table.scalar("to_char(timestamp, text) text")
+        table.scalar("to_char(T, text)").over(TIMESTAMPS).by(TimeFunctions::toChar);
+        table.scalar("#to_char(timestamp, text) text")
                 .java((Long at, String pattern) -> TimeFormat.of(pattern).format(at, null));
-        table.scalar("to_char(timestamptz, text)")
-                .by(site -> site.call(
-                        "#to_char", site.at(0), site.at(1), site.functions().zone()));
         table.scalar("#to_char(timestamptz, text, text) text")
                 .java((Long at, String pattern, String zone) ->
                         TimeFormat.of(pattern).format(at, zone));
@@ -85,5 +87,21 @@ final class TimeFunctions {
                         site.at(1),
                         site.functions().zone()));
         table.scalar("to_date(text, text)").as("\"#read_by_pattern\"($1, $2)::date");
+    }
+
+    /** Cuts off what the pattern does not show, so that many rows share one call. */
+    private static Expr toChar(Site site) {
+        Optional<TimeField> unit = site.at(1).constant() instanceof String pattern
+                ? TimeFormat.of(pattern).finestUnit()
+                : Optional.empty();
+        if (unit.isPresent()) {
+            return site.call(
+                    "#to_char",
+                    site.call("#trunc_" + unit.get(), site.cast(site.at(0), SqlType.TIMESTAMP)),
+                    site.at(1));
+        }
+        return site.at(0).type().is(Kind.TIMESTAMP)
+                ? site.call("#to_char", site.at(0), site.at(1))
+                : site.call("#to_char", site.at(0), site.at(1), site.functions().zone());
     }
 }

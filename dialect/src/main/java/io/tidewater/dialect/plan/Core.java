@@ -86,6 +86,9 @@ public final class Core {
     /** A row for each element of an array. Several in one select list advance together. */
     public static final Operation UNNEST = Operation.sql("unnest", "unnest($0)");
 
+    /** The numbers up to a count, advancing with {@link #UNNEST}s that make as many rows. Unused, it can be left out. */
+    public static final Operation ORDINALS = Operation.sql("ordinals", "unnest(generate_series(1, $0))");
+
     private Core() {}
 
     public static Expr and(List<Expr> terms) {

@@ -5,6 +5,10 @@ import java.util.function.UnaryOperator;
 
 /** An expression that the engine orders as PostgreSQL orders the one that it stands for. */
 public record SortKey(Expr value, boolean descending, boolean nullsFirst) {
+    public static SortKey ascending(Expr value) {
+        return new SortKey(value, false, false);
+    }
+
     public SortKey with(Expr other) {
         return new SortKey(other, descending, nullsFirst);
     }

@@ -6,9 +6,9 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.dialect.value.Numerics;
-import io.tidewater.dialect.value.ValueText;
+import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgwire.codec.Interval;
-import java.time.ZoneOffset;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -20,6 +20,9 @@ public final class Carriers {
         Kind kind = type.kind();
         if (kind.isInteger() || kind.isObjectId() || kind == Kind.TIME) {
             return Carrier.BIGINT;
+        }
+        if (kind == Kind.RECORD) {
+            return Carrier.STRUCT;
         }
         if (kind.isDateTime()) {
             return Carrier.TIMESTAMP;
@@ -60,7 +63,7 @@ public final class Carriers {
     public static Object read(Object carried, SqlType type) {
         return switch (type.kind()) {
             case NUMERIC -> Numerics.parse((String) carried);
-            case INTERVAL -> ValueText.parse((String) carried, type, ZoneOffset.UTC);
+            case INTERVAL -> interval((String) carried);
             case BYTEA -> "\\x" + Ascii.toLowerCase((String) carried);
             case ARRAY ->
                 JsonValue.parse((String) carried).elements().stream()
@@ -68,6 +71,31 @@ public final class Carriers {
                         .toList();
             default -> carried;
         };
+    }
+
+    /** Reads the engine's {@code 1 year 2 months 3 days -04:05:06.5}, many times as fast as the parser of all forms. */
+    private static Interval interval(String text) {
+        int months = 0;
+        int days = 0;
+        int at = 0;
+        for (int space; (space = text.indexOf(' ', at)) >= 0; ) {
+            int count = Integer.parseInt(text, at, space, 10);
+            switch (text.charAt(space + 1)) {
+                case 'y' -> months += 12 * count;
+                case 'm' -> months += count;
+                default -> days = count;
+            }
+            at = text.indexOf(' ', space + 1) + 1;
+            if (at == 0) {
+                return new Interval(months, days, 0);
+            }
+        }
+        int colon = text.indexOf(':', at);
+        long minutes =
+                Math.abs(Long.parseLong(text, at, colon, 10)) * 60 + Integer.parseInt(text, colon + 1, colon + 3, 10);
+        long micros = minutes * Timestamps.MINUTE
+                + new BigDecimal(text.substring(colon + 4)).movePointRight(6).longValue();
+        return new Interval(months, days, text.charAt(at) == '-' ? -micros : micros);
     }
 
     /** The carrier of a Java value. */

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.render;
 
+import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import java.util.HashMap;
@@ -8,15 +9,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@link Lookalikes} apart in correlated subqueries. The engine runs one once for each distinct outer value, so
- * the text of such a value is passed in beside it.
+ * the text of such a value is passed in beside it. A subquery with a volatile function must run for every row, so it
+ * gets a random value too.
  */
 final class OuterValues {
     private final Map<Slot, String> spelled = new HashMap<>();
+    private final Map<Slot, String> salted = new HashMap<>();
     private @Nullable Plan innermost;
+    private boolean isVolatile;
     private final Set<Slot> innerSlots = new HashSet<>();
 
     /** Writes a subquery, or the right side of a join. */
@@ -34,24 +39,32 @@ final class OuterValues {
     }
 
     String read(Slot slot, String name) {
-        if (innermost == null || !Lookalikes.existIn(slot.type())) {
+        if (innermost == null) {
             return name;
         }
         if (innerSlots.isEmpty()) {
-            innermost.walk(step -> innerSlots.addAll(step.slots()));
+            isVolatile = false;
+            innermost.walk(step -> {
+                innerSlots.addAll(step.slots());
+                isVolatile |= step.expressions().stream().anyMatch(Choices::isVolatile);
+            });
         }
-        if (innerSlots.contains(slot)) {
+        if (innerSlots.contains(slot) || !(isVolatile || Lookalikes.existIn(slot.type()))) {
             return name;
         }
-        spelled.put(slot, name);
-        return "CASE WHEN %1$s_text IS NOT NULL THEN %1$s END".formatted(name);
+        (isVolatile ? salted : spelled).put(slot, name);
+        return "CASE WHEN %1$s_%2$s IS NOT NULL THEN %1$s END".formatted(name, isVolatile ? "salt" : "text");
     }
 
     /** Adds to an item of a FROM clause the texts that were read of its slots. */
     String withTexts(Plan plan, String item) {
-        String texts = plan.slots().stream()
-                .filter(spelled::containsKey)
-                .map(slot -> "CAST(%1$s AS VARCHAR) AS %1$s_text".formatted(spelled.get(slot)))
+        String texts = Stream.concat(
+                        plan.slots().stream()
+                                .filter(spelled::containsKey)
+                                .map(slot -> "CAST(%1$s AS VARCHAR) AS %1$s_text".formatted(spelled.get(slot))),
+                        plan.slots().stream()
+                                .filter(salted::containsKey)
+                                .map(slot -> "random() AS %s_salt".formatted(salted.get(slot))))
                 .collect(Collectors.joining(", "));
         return texts.isEmpty() ? item : "(SELECT *, " + texts + " FROM " + item + ")";
     }

@@ -10,7 +10,11 @@ public sealed interface Source {
     record Alias(String name, List<String> columns, List<TypeName> types) {}
 
     record Table(
-            @Nullable String schema, String name, @Nullable Alias alias, int offset) implements Source {}
+            @Nullable String database,
+            @Nullable String schema,
+            String name,
+            @Nullable Alias alias,
+            int offset) implements Source {}
 
     record Derived(Query query, boolean lateral, @Nullable Alias alias) implements Source {}
 

@@ -104,10 +104,13 @@ final class SourceParser {
             schema = name;
             name = in().expectIdentifier();
         }
-        if (in().peekSymbol(".")) {
-            throw in().unsupported("a database name before a table's");
+        String database = null;
+        if (in().acceptSymbol(".")) {
+            database = schema;
+            schema = name;
+            name = in().expectIdentifier();
         }
-        var table = new Source.Table(schema, name, alias(), offset);
+        var table = new Source.Table(database, schema, name, alias(), offset);
         if (!in().acceptKeyword("tablesample")) {
             return table;
         }

@@ -93,10 +93,26 @@ public record JsonValue(String json) {
 
     /** Of equal keys the last counts. */
     public Optional<JsonValue> member(String key) {
-        return members().reversed().stream()
-                .filter(member -> member.key.equals(key))
-                .findFirst()
-                .map(Member::value);
+        JsonValue found = null;
+        for (int start = 1; isObject() && start < json.length(); ) {
+            int colon = endOfPart(start);
+            if (json.charAt(colon) != ':') {
+                break;
+            }
+            int end = endOfPart(colon + 1);
+            if (isKey(json.indexOf('"', start) + 1, json.lastIndexOf('"', colon), key)) {
+                found = parse(json.substring(colon + 1, end));
+            }
+            start = end + 1;
+        }
+        return Optional.ofNullable(found);
+    }
+
+    /** Whether the text between two quotes stands for the key. */
+    private boolean isKey(int from, int to, String key) {
+        return json.indexOf('\\', from, to) < 0
+                ? to - from == key.length() && json.startsWith(key, from)
+                : new JsonValue(json.substring(from - 1, to + 1)).unquoted().equals(key);
     }
 
     /** A negative index counts from the end. */
@@ -177,9 +193,21 @@ public record JsonValue(String json) {
     /** The values between the brackets, with an object's keys among them. */
     private List<JsonValue> parts() {
         List<JsonValue> parts = new ArrayList<>();
+        for (int start = 1; start < json.length(); ) {
+            int end = endOfPart(start);
+            String part = json.substring(start, end);
+            if (!part.isBlank()) {
+                parts.add(parse(part));
+            }
+            start = end + 1;
+        }
+        return parts;
+    }
+
+    /** The place of the comma, colon or bracket that ends a part. */
+    private int endOfPart(int start) {
         int depth = 0;
-        int start = 1;
-        for (int at = 1; at < json.length(); at++) {
+        for (int at = start; ; at++) {
             char c = json.charAt(at);
             if (c == '"') {
                 for (at++; json.charAt(at) != '"'; at++) {
@@ -188,17 +216,15 @@ public record JsonValue(String json) {
             } else if (c == '{' || c == '[') {
                 depth++;
             } else if ((c == '}' || c == ']') ? --depth < 0 : (depth == 0 && (c == ',' || c == ':'))) {
-                String part = json.substring(start, at);
-                if (!part.isBlank()) {
-                    parts.add(parse(part));
-                }
-                start = at + 1;
+                return at;
             }
         }
-        return parts;
     }
 
     private String unquoted() {
+        if (json.indexOf('\\') < 0) {
+            return json.substring(1, json.length() - 1);
+        }
         var out = new StringBuilder();
         for (int at = 1; at < json.length() - 1; at++) {
             char c = json.charAt(at);

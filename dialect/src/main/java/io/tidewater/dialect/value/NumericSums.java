@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import com.google.common.math.LongMath;
 import io.tidewater.pgwire.PgException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -12,7 +13,10 @@ import java.util.List;
 public final class NumericSums {
     public static final int LIMBS = 6;
 
-    /** The engine reads a bigint from text about a hundred times as fast as a wider number. */
+    /** The limbs, the scale, and a bit for each kind of value that is not finite. */
+    public static final int PARTS = LIMBS + 2;
+
+    /** As many as a bigint holds. */
     private static final int LIMB_DIGITS = 18;
 
     /** On each side of the point. */
@@ -23,25 +27,30 @@ public final class NumericSums {
 
     private NumericSums() {}
 
-    /** With spaces between them: the limbs, the scale, and a bit for each kind of value that is not finite. */
-    public static String split(Number value) {
-        if (!(value instanceof BigDecimal exact)) {
-            return "0 ".repeat(LIMBS + 1) + (1 << SPECIALS.indexOf(value.doubleValue()));
+    /** The {@link #PARTS} of a numeric, from its text. */
+    public static long[] split(String text) {
+        long[] parts = new long[PARTS];
+        if (Character.isLetter(text.charAt(text.length() - 1))) {
+            parts[LIMBS + 1] = 1L << SPECIALS.indexOf(Double.valueOf(text));
+            return parts;
         }
-        if (exact.precision() - exact.scale() > MAX_DIGITS || exact.scale() > MAX_DIGITS) {
+        int sign = text.charAt(0) == '-' ? -1 : 1;
+        int first = sign < 0 ? 1 : 0;
+        int point = text.indexOf('.') < 0 ? text.length() : text.indexOf('.');
+        int scale = Math.max(0, text.length() - point - 1);
+        if (point - first > MAX_DIGITS || scale > MAX_DIGITS) {
             throw PgException.unsupported(
                     "summing a numeric of more than " + MAX_DIGITS + " digits before or after the point");
         }
-        String significant = exact.unscaledValue().abs().toString();
-        String digits = "0".repeat(MAX_DIGITS + exact.scale() - significant.length())
-                + significant
-                + "0".repeat(MAX_DIGITS - exact.scale());
-        var parts = new StringBuilder();
-        for (int from = 0; from < digits.length(); from += LIMB_DIGITS) {
-            parts.append(exact.signum() * Long.parseLong(digits, from, from + LIMB_DIGITS, 10))
-                    .append(' ');
+        for (int end = point, limb = LIMBS / 2 - 1; end > first; end -= LIMB_DIGITS, limb--) {
+            parts[limb] = sign * Long.parseLong(text, Math.max(first, end - LIMB_DIGITS), end, 10);
         }
-        return parts.append(exact.scale()).append(" 0").toString();
+        for (int from = point + 1, limb = LIMBS / 2; from < text.length(); from += LIMB_DIGITS, limb++) {
+            int digits = Math.min(LIMB_DIGITS, text.length() - from);
+            parts[limb] = sign * Long.parseLong(text, from, from + digits, 10) * LongMath.pow(10, LIMB_DIGITS - digits);
+        }
+        parts[LIMBS] = scale;
+        return parts;
     }
 
     /** The sum, from the sums of the limbs, the greatest scale and the union of the bits. */

@@ -1,6 +1,5 @@
 package io.tidewater.dialect.value;
 
-import com.google.common.base.CharMatcher;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.math.BigDecimal;
@@ -143,9 +142,12 @@ public final class Numerics {
         if (exact.signum() == 0) {
             return "c";
         }
-        String digits =
-                CharMatcher.is('0').trimTrailingFrom(exact.unscaledValue().abs().toString());
-        String magnitude = (KEY_EXPONENT_BIAS + exact.precision() - exact.scale()) + digits;
+        String digits = exact.abs().scaleByPowerOfTen(exact.scale()).toString();
+        int end = digits.length();
+        while (digits.charAt(end - 1) == '0') {
+            end--;
+        }
+        String magnitude = (KEY_EXPONENT_BIAS + digits.length() - exact.scale()) + digits.substring(0, end);
         if (exact.signum() > 0) {
             return "d" + magnitude;
         }

@@ -30,6 +30,8 @@ public final class Regex {
     private final RegexSyntax syntax;
     private final Pattern pattern;
     private final boolean global;
+    private final boolean unclearExtent;
+    private final @Nullable String unclearGroups;
 
     private Regex(String source, String flags) {
         if (!flags.matches("[gicnm]*") || (flags.contains("c") && flags.contains("i"))) {
@@ -47,6 +49,8 @@ public final class Regex {
         } catch (PatternSyntaxException e) {
             throw RegexSyntax.invalid(e.getDescription());
         }
+        unclearExtent = syntax.hasUnclearExtent();
+        unclearGroups = findUnclearGroups();
     }
 
     public static Regex of(String source, String flags) {
@@ -116,9 +120,20 @@ public final class Regex {
     }
 
     private void requireClearGroups() {
-        if (pattern.matcher("").groupCount() > 0 && syntax.hasUnclearGroups()) {
-            throw PgException.unsupported("extracting groups with alternatives that may overlap");
+        if (unclearGroups != null) {
+            throw PgException.unsupported("extracting " + unclearGroups);
         }
+    }
+
+    private @Nullable String findUnclearGroups() {
+        if (pattern.matcher("").groupCount() == 0) {
+            return null;
+        } else if (syntax.repeatsCaptures()) {
+            return "a group that repeats and whose length varies";
+        }
+        return syntax.hasUnclearGroups() || syntax.letsRunSpoilWord()
+                ? "groups with alternatives that may overlap"
+                : null;
     }
 
     private static void expand(String replacement, MatchResult match, StringBuilder out) {
@@ -141,7 +156,7 @@ public final class Regex {
     }
 
     private List<MatchResult> matches(String text, int start, boolean all) {
-        if (syntax.hasUnclearExtent()) {
+        if (unclearExtent) {
             throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy");
         }
         return guarded(() -> {
@@ -151,7 +166,7 @@ public final class Regex {
                     .useAnchoringBounds(false);
             int from = start;
             while (from <= text.length() && (all || matches.isEmpty()) && matcher.find(from)) {
-                MatchResult match = longest(matcher, text.length());
+                MatchResult match = syntax.canRunLong() ? shortest(matcher) : longest(matcher, text.length());
                 matches.add(match);
                 int end = match.end();
                 from = end > match.start()
@@ -160,6 +175,16 @@ public final class Regex {
             }
             return matches;
         });
+    }
+
+    private static MatchResult shortest(Matcher matcher) {
+        MatchResult first = matcher.toMatchResult();
+        for (int end = first.start(); end < first.end(); end++) {
+            if (matcher.region(first.start(), end).matches()) {
+                return matcher.toMatchResult();
+            }
+        }
+        return first;
     }
 
     @SuppressWarnings("JdkObsolete") // Only hitEnd says that no longer region can match.

@@ -4,7 +4,10 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,8 +22,20 @@ final class RegexSyntax {
     private static final String WORD_END = "(?<=" + WORD + ")(?!" + WORD + ")";
     private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+?]|\\{\\d+(?:,\\d*)?})(\\??)");
     private static final Pattern GROUP = Pattern.compile("\\((?:\\?(?:[:=!]|<[=!]))?");
-    private static final Pattern CHOICE_OF_WORDS = Pattern.compile("\\((?:\\?:)?([\\w|&/ -]+)\\)");
+    private static final Pattern CHOICE_OF_WORDS =
+            Pattern.compile("(?<!\\\\)\\((?:\\?:)?((?:[\\w|&/ ,;:=#@-]|\\\\[.?]|(?<=\\|)\\$(?=\\)))+)\\)");
     private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
+
+    private static final Pattern CAPTURE = Pattern.compile("(?<!\\\\)\\((?!\\?)");
+    private static final Pattern FIXED_GROUP = Pattern.compile("\\([^()*+?{|]+\\)");
+
+    /** A run of one class with a delimiter before or after it, as in {@code (\w+\.)}. */
+    private static final Pattern DELIMITED_GROUP =
+            Pattern.compile("\\((%1$s)?(\\\\[wd]|\\[[^]]+])[+*](%1$s)?\\)".formatted("\\\\\\p{Punct}|[ ,;:/@-]"));
+
+    /** A repeated character or class, and then a repeated word, as in {@code a?(?:ab)?}. */
+    private static final Pattern RUN_THEN_WORD =
+            Pattern.compile("(\\\\[wdsWDS]|(?<!\\\\)\\w|\\[[^]]+])[*+?]\\(\\?:(\\w{2,})\\)[*+?]");
 
     private final String source;
     private final boolean newlines;
@@ -30,6 +45,18 @@ final class RegexSyntax {
     private int greedy;
     private int lazy;
     private boolean alternatives;
+    private boolean startsLazy;
+
+    /** The quantifiers since the innermost open group began, and whether groups and quantifiers nest. */
+    private int quantifiersInGroup;
+
+    private final Deque<Integer> groupStarts = new ArrayDeque<>();
+
+    /** The source of the last thing read, if that was a group. */
+    private String lastGroup = "";
+
+    private boolean repeatsCaptures;
+    private boolean nests;
 
     /** @param newlines whether anchors match at line breaks, and wildcards do not cross them */
     RegexSyntax(String source, boolean newlines, boolean anyCase) {
@@ -47,18 +74,50 @@ final class RegexSyntax {
 
     /** Whether the first match that Java finds can be shorter than the longest, which PostgreSQL takes. */
     boolean canFallShort() {
-        return alternatives || greedy > 1;
+        return !startsLazy && (alternatives || greedy + lazy > 1);
     }
 
-    /** In PostgreSQL the first quantifier decides for the whole expression whether it is lazy. */
+    /** In PostgreSQL the first quantifier decides for the whole expression whether it takes the shortest match. */
+    boolean canRunLong() {
+        return startsLazy && (alternatives || greedy + lazy > 1);
+    }
+
+    /** A group has a greediness of its own there, which is Java's only if it has one quantifier at most. */
     boolean hasUnclearExtent() {
-        return lazy > 0 && canBeGreedy();
+        return lazy > 0 && (greedy > 0 || alternatives) && (nests || hasUnclearGroups());
+    }
+
+    /** The two divide a text among a group's repetitions in different ways, and so differ in what the last one holds. */
+    boolean repeatsCaptures() {
+        return repeatsCaptures;
+    }
+
+    /** PostgreSQL makes all that stands between two groups as long as it can, where Java lets a run spoil a word. */
+    boolean letsRunSpoilWord() {
+        return RUN_THEN_WORD.matcher(source).results().anyMatch(found -> {
+            String one = new RegexSyntax(found.group(1), newlines, anyCase).java();
+            return found.group(2).matches(one + ".*") && !found.group(2).matches(one + "+");
+        });
+    }
+
+    private boolean splitsOneWay(String group) {
+        Matcher run = DELIMITED_GROUP.matcher(group);
+        if (!run.matches() || (run.group(1) == null) == (run.group(3) == null)) {
+            return FIXED_GROUP.matcher(group).matches();
+        }
+        String delimiter = Objects.requireNonNullElse(run.group(1), run.group(3));
+        return !delimiter
+                .substring(delimiter.length() - 1)
+                .matches(new RegexSyntax(run.group(2), newlines, anyCase).java());
     }
 
     /** PostgreSQL lets each group take the longest alternative that will do, and Java the first. */
     boolean hasUnclearGroups() {
         String rest = CHOICE_OF_WORDS.matcher(source).replaceAll(choice -> {
             List<String> words = Splitter.on('|').splitToList(Ascii.toLowerCase(choice.group(1)));
+            if (newlines && words.contains("$")) {
+                return "|";
+            }
             return words.stream()
                             .allMatch(word -> words.stream()
                                             .filter(other -> other.startsWith(word))
@@ -70,29 +129,43 @@ final class RegexSyntax {
         return alternatives && rest.contains("|") && !source.matches("\\([^()]*\\)");
     }
 
-    private boolean canBeGreedy() {
-        return greedy > 0 || alternatives;
-    }
-
     private void next() {
         MatchResult quantifier = accept(QUANTIFIER);
-        MatchResult group = quantifier == null ? accept(GROUP) : null;
+        MatchResult opening = quantifier == null ? accept(GROUP) : null;
+        String group = lastGroup;
+        lastGroup = "";
         if (quantifier != null) {
             if (accept(QUANTIFIER) != null) {
                 throw invalid("quantifier operand invalid");
             }
             boolean fixed = quantifier.group().matches("\\{\\d+}");
+            if (!fixed) {
+                startsLazy |= greedy + lazy == 0
+                        && !alternatives
+                        && !quantifier.group(1).isEmpty();
+                nests |= !groupStarts.isEmpty() && ++quantifiersInGroup > 1;
+            }
+            repeatsCaptures |= !quantifier.group().startsWith("?")
+                    && CAPTURE.matcher(group).find()
+                    && !splitsOneWay(group);
+            nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
             greedy += !fixed && quantifier.group(1).isEmpty() ? 1 : 0;
             lazy += quantifier.group(1).length();
             java.append(quantifier.group());
-        } else if (group != null) {
+        } else if (opening != null) {
             if (source.startsWith("?", at)) {
                 throw PgException.unsupported("an option inside a regular expression");
             }
-            java.append(group.group());
+            nests |= !groupStarts.isEmpty();
+            groupStarts.push(opening.start());
+            quantifiersInGroup = 0;
+            java.append(opening.group());
         } else {
             int c = read();
             alternatives |= c == '|';
+            if (c == ')' && !groupStarts.isEmpty()) {
+                lastGroup = source.substring(groupStarts.pop(), at);
+            }
             java.append(
                     switch (c) {
                         case '\\' -> escape(false);

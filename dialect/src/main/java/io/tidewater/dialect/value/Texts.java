@@ -112,6 +112,18 @@ public final class Texts {
         if (position == 0) {
             throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
         }
+        if (position > 0 && !separator.isEmpty()) {
+            int start = 0;
+            for (long skipped = 1; skipped < position; skipped++) {
+                int found = text.indexOf(separator, start);
+                if (found < 0) {
+                    return "";
+                }
+                start = found + separator.length();
+            }
+            int end = text.indexOf(separator, start);
+            return text.substring(start, end < 0 ? text.length() : end);
+        }
         List<String> parts = split(text, separator);
         long index = position > 0 ? position - 1 : parts.size() + position;
         return index >= 0 && index < parts.size() ? parts.get((int) index) : "";

@@ -11,6 +11,7 @@ import com.google.common.base.Strings;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.Interval;
 import java.time.LocalDate;
+import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,22 @@ public record TimeFormat(List<Part> parts) {
         return new TimeFormat(parts);
     }
 
+    /** The shortest unit that shows, so that times may be cut to it. Empty if seconds or a zone do. */
+    public Optional<TimeField> finestUnit() {
+        TimeField finest = TimeField.DAY;
+        for (Part part : parts) {
+            String code = part.isCode ? part.code() : "";
+            if (code.matches("SS+|[MU]S|FF.|TZ.?|OF")) {
+                return Optional.empty();
+            } else if (code.equals("MI")) {
+                finest = TimeField.MINUTE;
+            } else if (finest == TimeField.DAY && code.matches("HH.*|[AP]\\.?M.?")) {
+                finest = TimeField.HOUR;
+            }
+        }
+        return Optional.of(finest);
+    }
+
     /** @param zone null for a timestamp without one */
     public @Nullable String format(long micros, @Nullable String zone) {
         if (!Timestamps.isFinite(micros) || parts.isEmpty()) {
@@ -117,16 +134,17 @@ public record TimeFormat(List<Part> parts) {
 
     private static @Nullable String clock(Part part, long micros) {
         long hour = micros / HOUR;
-        String fraction = pad(micros % SECOND, 6);
+
         return switch (part.code()) {
             case "HH24" -> number(part, hour, 2);
             case "HH", "HH12" -> number(part, (hour + 11) % 12 + 1, 2);
             case "MI" -> number(part, micros % HOUR / MINUTE, 2);
             case "SS" -> number(part, micros % MINUTE / SECOND, 2);
             case "SSSS", "SSSSS" -> number(part, micros / SECOND, 1);
-            case "MS" -> fraction.substring(0, 3);
-            case "US" -> fraction;
-            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction.substring(0, part.text.charAt(2) - '0');
+            case "MS" -> pad(micros % SECOND, 6).substring(0, 3);
+            case "US" -> pad(micros % SECOND, 6);
+            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+                pad(micros % SECOND, 6).substring(0, part.text.charAt(2) - '0');
             case "AM", "PM" -> cased(part, hour % 24 < 12 ? "AM" : "PM");
             case "A.M.", "P.M." -> cased(part, hour % 24 < 12 ? "A.M." : "P.M.");
             case "FX" -> "";
@@ -152,27 +170,25 @@ public record TimeFormat(List<Part> parts) {
     }
 
     private static String calendar(Part part, LocalDate date) {
-        long midnight = Timestamps.micros(date.atStartOfDay());
-        long year = Math.abs(TimeField.YEAR.read(midnight));
-        long isoYear = Math.abs(TimeField.ISOYEAR.read(midnight));
-        long isoWeek = TimeField.WEEK.read(midnight);
+        long year = ofEra(date.getYear());
         int weekday = date.getDayOfWeek().getValue();
         int width = part.text.length();
         return switch (part.code()) {
             case "YYYY" -> number(part, year, width);
             case "YYY", "YY", "Y" -> number(part, year % Math.powExact(10, width), width);
-            case "IYYY" -> number(part, isoYear, width);
-            case "IYY", "IY", "I" -> number(part, isoYear % Math.powExact(10, width), width);
+            case "IYYY" -> number(part, ofEra(date.get(IsoFields.WEEK_BASED_YEAR)), width);
+            case "IYY", "IY", "I" ->
+                number(part, ofEra(date.get(IsoFields.WEEK_BASED_YEAR)) % Math.powExact(10, width), width);
             case "MM" -> number(part, date.getMonthValue(), width);
             case "DDD" -> number(part, date.getDayOfYear(), width);
             case "DD" -> number(part, date.getDayOfMonth(), width);
             case "D" -> number(part, weekday % 7 + 1L, width);
             case "ID" -> number(part, weekday, 1);
-            case "IDDD" -> number(part, (isoWeek - 1) * 7 + weekday, 3);
-            case "IW" -> number(part, isoWeek, width);
+            case "IDDD" -> number(part, (date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1L) * 7 + weekday, 3);
+            case "IW" -> number(part, date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), width);
             case "WW" -> number(part, (date.getDayOfYear() + 6) / 7, width);
             case "W" -> number(part, (date.getDayOfMonth() + 6) / 7, width);
-            case "Q" -> number(part, TimeField.QUARTER.read(midnight), width);
+            case "Q" -> number(part, date.get(IsoFields.QUARTER_OF_YEAR), width);
             case "J" -> number(part, date.getLong(JulianFields.JULIAN_DAY), width);
             case "MONTH" -> word(part, date.getMonth().name(), NAME_WIDTH);
             case "DAY" -> word(part, date.getDayOfWeek().name(), NAME_WIDTH);
@@ -183,6 +199,10 @@ public record TimeFormat(List<Part> parts) {
             case "A.D.", "B.C." -> cased(part, date.getYear() > 0 ? "A.D." : "B.C.");
             default -> throw PgException.unsupported(part.text + " in to_char");
         };
+    }
+
+    private static int ofEra(int year) {
+        return year > 0 ? year : 1 - year;
     }
 
     private static String number(Part part, long value, int width) {

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.value;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.math.LongMath;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -15,6 +13,8 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Calendar arithmetic on microseconds since 1970. The greatest long and its negation are the infinities. */
 public final class Timestamps {
@@ -25,8 +25,9 @@ public final class Timestamps {
 
     private static final long INFINITY = DateTimes.TIMESTAMP_INFINITY;
     private static final long EARLIEST = LocalDate.of(-4713, 11, 24).toEpochDay() * DAY;
-    private static final LoadingCache<String, ZoneId> ZONES =
-            Caffeine.newBuilder().maximumSize(2000).executor(Runnable::run).build(ZoneId::of);
+
+    /** It is asked for each row, and there are only so many zones and offsets. */
+    private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
     private Timestamps() {}
 
@@ -69,7 +70,8 @@ public final class Timestamps {
 
     /** The zone with a Java id, which is how zones are passed to functions. */
     public static ZoneId zone(String id) {
-        return ZONES.get(id);
+        ZoneId known = ZONES.get(id);
+        return known != null ? known : ZONES.computeIfAbsent(id, ZoneId::of);
     }
 
     /** The Java id of the zone that PostgreSQL knows by a name. */

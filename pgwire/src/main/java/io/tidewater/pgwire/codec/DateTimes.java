@@ -103,8 +103,9 @@ public final class DateTimes {
 
     /** Like PostgreSQL, reads a skipped time with the offset before the change and a repeated one with that after. */
     static int offsetOfLocal(long localSeconds, ZoneId zone) {
-        if (zone instanceof ZoneOffset fixed) {
-            return fixed.getTotalSeconds();
+        int steady = SteadyOffsets.near(localSeconds, zone);
+        if (steady != SteadyOffsets.UNSTEADY) {
+            return steady;
         }
         var local = LocalDateTime.ofEpochSecond(localSeconds, 0, ZoneOffset.UTC);
         ZoneRules rules = ZoneHistory.rulesAt(localSeconds, zone);
@@ -115,10 +116,12 @@ public final class DateTimes {
 
     private static int offsetAt(long micros, ZoneId zone) {
         long seconds = Math.floorDiv(micros, MICROS_PER_SECOND);
-        ZoneOffset offset = zone instanceof ZoneOffset fixed
-                ? fixed
-                : ZoneHistory.rulesAt(seconds, zone).getOffset(Instant.ofEpochSecond(seconds));
-        return offset.getTotalSeconds();
+        int steady = SteadyOffsets.near(seconds, zone);
+        return steady != SteadyOffsets.UNSTEADY
+                ? steady
+                : ZoneHistory.rulesAt(seconds, zone)
+                        .getOffset(Instant.ofEpochSecond(seconds))
+                        .getTotalSeconds();
     }
 
     static void formatDate(long day, Buffer out) {

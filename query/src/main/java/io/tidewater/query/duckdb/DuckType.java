@@ -1,9 +1,13 @@
 package io.tidewater.query.duckdb;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
-/** A DuckDB type. Only decimals have a precision and a scale. */
+/** A DuckDB type. Decimals have a precision and a scale, and the precision of a struct counts its fields. */
 public record DuckType(Kind kind, int precision, int scale) {
 
     /** The members of {@code duckdb_type} that we read or write, with the bytes that a value takes in a vector. */
@@ -21,6 +25,8 @@ public record DuckType(Kind kind, int precision, int scale) {
         VARCHAR(17, 16),
         BLOB(18, 16),
         DECIMAL(19, 0),
+        /** Of bigints named {@code f0}, {@code f1} and so on. */
+        STRUCT(25, 0),
         UUID(27, 16),
         NULL(36, 4),
         /** Any other type. Its values cannot be read. */
@@ -41,6 +47,10 @@ public record DuckType(Kind kind, int precision, int scale) {
 
     public static DuckType decimal(int precision, int scale) {
         return new DuckType(Kind.DECIMAL, precision, scale);
+    }
+
+    public static DuckType struct(int fields) {
+        return new DuckType(Kind.STRUCT, fields, 0);
     }
 
     public boolean isString() {
@@ -73,13 +83,31 @@ public record DuckType(Kind kind, int precision, int scale) {
 
     /** Lends this type as a {@code duckdb_logical_type} to a function that copies it. */
     void lendTo(LongConsumer use) {
-        long handle = kind == Kind.DECIMAL
-                ? Api.CREATE_DECIMAL_TYPE.call(precision, scale)
-                : Api.CREATE_LOGICAL_TYPE.call(kind.id);
+        long handle = switch (kind) {
+            case DECIMAL -> Api.CREATE_DECIMAL_TYPE.call(precision, scale);
+            case STRUCT -> createStruct();
+            default -> Api.CREATE_LOGICAL_TYPE.call(kind.id);
+        };
         try {
             use.accept(handle);
         } finally {
             Api.DESTROY_LOGICAL_TYPE.release(handle);
+        }
+    }
+
+    private long createStruct() {
+        long field = Api.CREATE_LOGICAL_TYPE.call(Kind.BIGINT.id);
+        try (Arena arena = Arena.ofConfined()) {
+            long[] types = LongStream.range(0, precision).map(_ -> field).toArray();
+            long[] names = LongStream.range(0, precision)
+                    .map(i -> arena.allocateFrom("f" + i).address())
+                    .toArray();
+            return Api.CREATE_STRUCT_TYPE.call(
+                    arena.allocateFrom(JAVA_LONG, types).address(),
+                    arena.allocateFrom(JAVA_LONG, names).address(),
+                    precision);
+        } finally {
+            Api.DESTROY_LOGICAL_TYPE.release(field);
         }
     }
 }

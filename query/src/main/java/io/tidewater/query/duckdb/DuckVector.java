@@ -28,6 +28,7 @@ public final class DuckVector {
     private final long data;
     private final int first;
     private final @Nullable StringMemory strings;
+    private final DuckVector[] fields;
     private long validity;
 
     /** @param strings where written strings go, or null if the vector is only read */
@@ -43,6 +44,11 @@ public final class DuckVector {
         this.width = type.width();
         this.data = Api.VECTOR_GET_DATA.call(handle) + (long) first * width;
         this.validity = Api.VECTOR_GET_VALIDITY.call(handle);
+        this.fields = new DuckVector[type.kind() == DuckType.Kind.STRUCT ? type.precision() : 0];
+        for (int i = 0; i < fields.length; i++) {
+            fields[i] = new DuckVector(
+                    Api.STRUCT_VECTOR_GET_CHILD.call(handle, i), DuckType.of(DuckType.Kind.BIGINT), null, first);
+        }
     }
 
     public DuckType type() {
@@ -112,6 +118,10 @@ public final class DuckVector {
     public void copyRow(int from, int to) {
         if (isNull(from)) {
             setNull(to);
+        } else if (fields.length > 0) {
+            for (DuckVector field : fields) {
+                field.copyRow(from, to);
+            }
         } else if (width == 16) {
             setWide(to, getLow(from), getHigh(from));
         } else {
@@ -138,6 +148,15 @@ public final class DuckVector {
         }
         long word = validity + 8L * (row >>> 6);
         MEMORY.set(JAVA_LONG, word, MEMORY.get(JAVA_LONG, word) & ~(1L << row));
+        for (DuckVector field : fields) {
+            field.setNull(row);
+        }
+    }
+
+    public void setFields(int row, long[] values) {
+        for (int i = 0; i < fields.length; i++) {
+            fields[i].setLong(row, values[i]);
+        }
     }
 
     public void setLong(int row, long value) {

@@ -65,7 +65,7 @@ public final class AnswerRows implements Result.Rows {
             case TIMESTAMP -> base == PgType.TIMESTAMP || base == PgType.TIMESTAMPTZ;
             case BLOB -> base == PgType.BYTEA;
             case UUID -> base == PgType.UUID;
-            case OTHER -> false;
+            case STRUCT, OTHER -> false;
         };
         if (!fits) {
             throw new PgException(

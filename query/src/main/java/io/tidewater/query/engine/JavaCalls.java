@@ -30,6 +30,9 @@ final class JavaCalls {
     private final DuckVector result;
     private final Object[] values;
 
+    /** The row that the values are of. Most calls have constant arguments, which are then read only once. */
+    private int lastRow = -1;
+
     private JavaCalls(JavaFunction function, DuckChunk arguments, DuckVector result) {
         this.function = function;
         this.arguments = arguments;
@@ -46,7 +49,9 @@ final class JavaCalls {
     }
 
     private static DuckType duckType(JavaFunction.Carrier carrier) {
-        return DuckType.of(DuckType.Kind.valueOf(carrier.name()));
+        return carrier == JavaFunction.Carrier.STRUCT
+                ? DuckType.struct(JavaFunction.STRUCT_FIELDS)
+                : DuckType.of(DuckType.Kind.valueOf(carrier.name()));
     }
 
     private void run() {
@@ -124,20 +129,31 @@ final class JavaCalls {
     private void call(int row) {
         for (int i = 0; i < values.length; i++) {
             DuckVector column = arguments.column(i);
-            values[i] = switch (column.type().kind()) {
-                case BOOLEAN -> column.getLong(row) != 0;
-                case DOUBLE -> column.getDouble(row);
-                case VARCHAR -> new String(column.getBytes(row), UTF_8);
-                default -> column.getLong(row);
-            };
+            if (lastRow < 0 || !column.sameCell(row, lastRow)) {
+                values[i] = function.reader().apply(i, carried(column, row));
+            }
         }
-        switch (function.body().apply(values)) {
-            case null -> result.setNull(row);
-            case Boolean flag -> result.setLong(row, flag ? 1 : 0);
-            case Long number -> result.setLong(row, number);
-            case Double number -> result.setDouble(row, number);
-            case String text -> result.setBytes(row, text.getBytes(UTF_8));
-            case Object other -> throw new IllegalStateException(function.name() + " returned a " + other.getClass());
+        lastRow = row;
+        Object value = function.body().apply(values);
+        if (value == null) {
+            result.setNull(row);
+            return;
         }
+        switch (function.result()) {
+            case BOOLEAN -> result.setLong(row, (Boolean) value ? 1 : 0);
+            case BIGINT, TIMESTAMP -> result.setLong(row, (Long) value);
+            case DOUBLE -> result.setDouble(row, (Double) value);
+            case VARCHAR -> result.setBytes(row, ((String) value).getBytes(UTF_8));
+            case STRUCT -> result.setFields(row, (long[]) value);
+        }
+    }
+
+    private static Object carried(DuckVector column, int row) {
+        return switch (column.type().kind()) {
+            case BOOLEAN -> column.getLong(row) != 0;
+            case DOUBLE -> column.getDouble(row);
+            case VARCHAR -> new String(column.getBytes(row), UTF_8);
+            default -> column.getLong(row);
+        };
     }
 }

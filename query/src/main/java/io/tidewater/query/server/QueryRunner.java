@@ -120,6 +120,7 @@ final class QueryRunner implements AutoCloseable {
         return shared.translations()
                 .plan(
                         tables,
+                        client.database(),
                         query,
                         declaredTypes,
                         client.settings().zone(),

@@ -16,7 +16,8 @@ import java.util.List;
 final class Translations {
     private static final long MAX_CHARACTERS = 8 << 20;
 
-    private record Key(Namespace namespace, String sql, List<PgType> declared, ZoneId zone, String searchPath) {}
+    private record Key(
+            Namespace namespace, String database, String sql, List<PgType> declared, ZoneId zone, String searchPath) {}
 
     /** Weak keys are compared by identity, and snapshots share one list for as long as its schemas hold. */
     private final LoadingCache<List<TableSchema>, Namespace> namespaces = Caffeine.newBuilder()
@@ -33,16 +34,23 @@ final class Translations {
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
 
-    QueryPlan plan(List<TableSchema> tables, String sql, List<PgType> declared, ZoneId zone, String searchPath) {
+    QueryPlan plan(
+            List<TableSchema> tables,
+            String database,
+            String sql,
+            List<PgType> declared,
+            ZoneId zone,
+            String searchPath) {
         Namespace namespace = namespaces.get(tables);
-        var key = new Key(namespace, sql, declared, zone, searchPath);
+        var key = new Key(namespace, database, sql, declared, zone, searchPath);
         QueryPlan plan = plans.getIfPresent(key);
         if (plan == null) {
             List<Integer> oids = declared.stream()
                     .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
                     .toList();
             plan = new QueryPlan(
-                    namespace, Translator.translate(sql, oids, zone, namespace.catalog(SearchPath.parse(searchPath))));
+                    namespace,
+                    Translator.translate(sql, oids, zone, namespace.catalog(database, SearchPath.parse(searchPath))));
             plans.put(key, plan);
         }
         return plan;

@@ -38,8 +38,13 @@ public final class Namespace {
         return mirrored.get(QualifiedName.of(relation));
     }
 
-    public Catalog catalog(SearchPath path) {
+    public Catalog catalog(String database, SearchPath path) {
         return new Catalog() {
+            @Override
+            public String database() {
+                return database;
+            }
+
             @Override
             public Optional<Relation> relation(@Nullable String schema, String name) {
                 return schema == null ? resolve(name, path) : find(new QualifiedName(schema, name));

@@ -65,7 +65,7 @@ final class SystemSchema {
     }
 
     private static List<Relation.Attribute> describe(Relation.View view) {
-        Catalog catalog = new Namespace(List.of()).catalog(new SearchPath(List.of()));
+        Catalog catalog = new Namespace(List.of()).catalog("", new SearchPath(List.of()));
         List<Relation.Attribute> columns = new ArrayList<>();
         for (ResultColumn column : Translator.translate(view.sql(), List.of(), ZoneOffset.UTC, catalog)
                 .columns()) {

@@ -266,3 +266,9 @@ SELECT v / 100, v / 5000, v / 0.02, v / 200000, v::numeric(9,0) / 16, (v / 10000
 SELECT b, sum(n / 100), avg(i2 / 10.0), max(n / 8), sum(n * (1 - i2 / 1000.0)), round(sum(n / 4), 2), count(DISTINCT n / 2), array_agg(n / 2 ORDER BY id), stddev(n / 5) FROM edges GROUP BY 1
 SELECT n / 100, count(*), (n / 100)::float8, (n / 100)::text, n / 100 > 0.01, scale(n / 100), -(n / 100), (n / 100)::int, n / 100 / 3 FROM edges GROUP BY 1 ORDER BY 1
 SELECT id FROM accounts WHERE seats + 0 <> 0 AND discount / seats > 2
+SELECT regexp_match('aaa', '(a+)+')
+SELECT regexp_match('aab', '(\w*)*')
+SELECT regexp_match(',b.abbb,', '(?:(b))*$')
+SELECT regexp_match('ab', 'a?(?:ab)?(b?)')
+SELECT DISTINCT ON (id) id, generate_series(9, 1, -1) FROM customers ORDER BY id
+SELECT count(*) = count(x) FROM orders o, generate_series(1, (random() * 9)::int + 0 * o.id) WITH ORDINALITY g (x, n)

@@ -1,0 +1,97 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What is known of the order in which PostgreSQL meets some rows: it lists a set's elements in turn, and joins an
+ * ordered subquery's rows in turn. The engine does neither. Sorting costs, so the keys are used only where order shows.
+ *
+ * @param tables primary keys, which keep each row's elements together. Without other keys they are not used.
+ * @param whole whether the keys order all rows, and not only those that came from one row
+ */
+record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
+    static final Sequence NONE = new Sequence(List.of(), List.of(), false);
+
+    private static final Set<String> COLLECTING = Set.of("list", "string_agg");
+    private static final Set<String> IGNORING_PEERS = Set.of("row_number", "ntile", "lag", "lead", "first_value");
+    private static final Set<String> PICKING = Set.of("last_value", "nth_value");
+    private static final String ALL_ROWS = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE NO OTHERS";
+
+    static Sequence by(List<SortKey> keys) {
+        return new Sequence(List.of(), keys, true);
+    }
+
+    static Sequence ofTable(List<Expr> primaryKey) {
+        return new Sequence(
+                primaryKey.stream()
+                        .filter(Slot.class::isInstance)
+                        .map(SortKey::ascending)
+                        .toList(),
+                List.of(),
+                false);
+    }
+
+    /** Of the rows that a join makes by meeting, for each of these, the others in turn. */
+    Sequence then(Sequence inner) {
+        if (inner.keys.isEmpty() && keys.isEmpty()) {
+            return new Sequence(concat(tables, inner.tables), List.of(), false);
+        }
+        return inner.keys.isEmpty() ? this : new Sequence(List.of(), inner.after(concat(tables, keys)), whole);
+    }
+
+    Sequence map(UnaryOperator<Expr> change) {
+        return new Sequence(SortKey.map(tables, change), SortKey.map(keys, change), whole);
+    }
+
+    /** An order whose ties this breaks. */
+    List<SortKey> after(List<SortKey> order) {
+        return concat(order, keys);
+    }
+
+    private static List<SortKey> concat(List<SortKey> first, List<SortKey> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    /** Gives this order to the aggregates that collect values and have none. */
+    Expr inAggregates(Expr value) {
+        if (value instanceof Aggregate call && !call.isWindowed()) {
+            boolean unordered = COLLECTING.contains(call.function())
+                    && call.clauses().order().isEmpty();
+            return unordered ? with(call, call.clauses().ordered(keys)) : call;
+        }
+        return value.map(this::inAggregates);
+    }
+
+    /** Breaks the ties of the windows whose frames that does not change. */
+    Expr inWindows(Expr value) {
+        if (!(value instanceof Aggregate call && call.clauses().window() instanceof Aggregate.Window window)) {
+            return value.map(this::inWindows);
+        }
+        String frame = window.frame();
+        if (frame.isEmpty()
+                && window.order().isEmpty()
+                && (COLLECTING.contains(call.function()) || PICKING.contains(call.function()))) {
+            frame = ALL_ROWS;
+        } else if (!(frame.isEmpty()
+                ? IGNORING_PEERS.contains(call.function())
+                : frame.matches("ROWS .* (NO OTHERS|CURRENT ROW)"))) {
+            return call;
+        }
+        var ordered = new Aggregate.Window(window.partition(), after(window.order()), frame, window.offsets());
+        return with(
+                call,
+                new Aggregate.Clauses(
+                        false, call.clauses().order(), call.clauses().filter(), ordered));
+    }
+
+    private static Expr with(Aggregate call, Aggregate.Clauses clauses) {
+        return new Aggregate(call.function(), call.type(), call.arguments(), clauses);
+    }
+}
