@@ -5,6 +5,8 @@ import io.tidewater.query.column.Verdict;
 import io.tidewater.query.view.Group;
 import io.tidewater.query.view.Part;
 import io.tidewater.query.view.Statistics;
+import io.tidewater.query.view.TableView;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +29,7 @@ final class GroupWalk {
 
     private static final int MIN_GROUPS_AHEAD = 16;
     private static final int CACHE_BYTES_PER_GROUP = 1 << 20;
+
     private static final int FEW_HITS = 4;
     private static final int GROUPS_AHEAD_IN_LATER_PARTS = 16;
 
@@ -37,6 +40,7 @@ final class GroupWalk {
         }
     }
 
+    private final TableView view;
     private final List<Part> parts;
     private final Supplier<Predicate> filter;
     private final @Nullable Comparator<Statistics> order;
@@ -44,8 +48,10 @@ final class GroupWalk {
     private final Storage storage;
     private final AtomicReference<Place> place = new AtomicReference<>(new Place(-1, List.of()));
     private final AtomicInteger partsFetched = new AtomicInteger();
+    private final AtomicInteger partsFilled = new AtomicInteger();
     private final AtomicInteger handedOut = new AtomicInteger();
     private final AtomicInteger coldHits = new AtomicInteger();
+    private final AtomicInteger coldMasks = new AtomicInteger();
 
     /**
      * @param filter may grow stricter during the walk
@@ -53,11 +59,13 @@ final class GroupWalk {
      * @param columns those to fetch ahead, the one that is read first in front
      */
     GroupWalk(
+            TableView view,
             List<Part> parts,
             Supplier<Predicate> filter,
             @Nullable Comparator<Statistics> order,
             List<Column> columns,
             Storage storage) {
+        this.view = view;
         this.parts = parts;
         this.filter = filter;
         this.order = order;
@@ -79,7 +87,9 @@ final class GroupWalk {
             int index = current.taken.getAndIncrement();
             if (index < current.groups.size()) {
                 Group group = current.groups.get(index);
-                if (handedOut.incrementAndGet() <= 2 * (coldHits.get() - FEW_HITS)
+                handedOut.incrementAndGet();
+                if (isMost(coldHits)
+                        || isMost(coldMasks)
                         || (!columns.isEmpty() && columns.stream().noneMatch(group::isDecoded))) {
                     fetchAhead(current, index);
                 }
@@ -100,6 +110,24 @@ final class GroupWalk {
                 coldHits.incrementAndGet();
                 return;
             }
+        }
+    }
+
+    /** Where most groups need a mask and have none, what masks are made from is fetched ahead too. */
+    void noteMasking(Group group) {
+        if (!view.hasMask(group)) {
+            coldMasks.incrementAndGet();
+        }
+    }
+
+    private boolean isMost(AtomicInteger groups) {
+        return handedOut.get() <= 2 * (groups.get() - FEW_HITS);
+    }
+
+    private void fetch(Group group) {
+        columns.forEach(group::readAhead);
+        if (isMost(coldMasks) && !view.hasMask(group)) {
+            view.readMaskAhead(group);
         }
     }
 
@@ -131,16 +159,35 @@ final class GroupWalk {
 
     private void fetchAhead(Place current, int index) {
         // The window grows as the walk goes on, so that one which soon ends has not fetched much.
-        long window = Math.min(MIN_GROUPS_AHEAD + 4L * handedOut.get(), roomInGroups());
-        int end = Math.min(current.groups.size(), index + Math.clamp(window, MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD));
+        int window = Math.clamp(
+                Math.min(MIN_GROUPS_AHEAD + 4L * handedOut.get(), roomInGroups()), MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD);
+        int end = Math.min(current.groups.size(), index + window);
         while (current.fetched.get() < end && storage.canReadAhead()) {
             int next = current.fetched.updateAndGet(last -> Math.max(last, index + 1) + 1) - 1;
             if (next < end) {
-                columns.forEach(current.groups.get(next)::readAhead);
+                fetch(current.groups.get(next));
             }
         }
         if (end == current.groups.size()) {
             fetchPartsAfter(current.part);
+            fillPartsAfter(current.part, index + window - end);
+        }
+    }
+
+    /** Fetches the whole of the next parts that the window covers, since each would otherwise cost a wait of its own. */
+    private void fillPartsAfter(int index, int groups) {
+        long rows = (long) groups * ParquetWriter.ROW_GROUP_ROWS;
+        for (int next = index + 1;
+                next < Math.min(parts.size(), index + 1 + PARTS_AHEAD) && storage.canReadAhead();
+                next++) {
+            Part part = parts.get(next);
+            rows -= part.rows();
+            if (rows < 0) {
+                return;
+            }
+            if (partsFilled.getAndAccumulate(next, Math::max) < next && needsFetching(part)) {
+                storage.readAhead(() -> candidates(part).forEach(this::fetch));
+            }
         }
     }
 
@@ -148,14 +195,18 @@ final class GroupWalk {
         int end = Math.min(parts.size(), index + 1 + PARTS_AHEAD);
         for (int i = Math.max(index + 1, partsFetched.getAndAccumulate(end, Math::max)); i < end; i++) {
             Part part = parts.get(i);
-            if (filter.get().verdict(part) != Verdict.NONE
-                    && !part.file().bytes().missingBlocks().isEmpty()) {
+            if (needsFetching(part)) {
                 fetchDeletes(part);
                 storage.readAhead(() -> candidates(part).stream()
                         .limit(Math.clamp(roomInGroups() / PARTS_AHEAD, 1, GROUPS_AHEAD_IN_LATER_PARTS))
                         .forEach(group -> columns.forEach(group::readAhead)));
             }
         }
+    }
+
+    private boolean needsFetching(Part part) {
+        return filter.get().verdict(part) != Verdict.NONE
+                && !part.file().bytes().missingBlocks().isEmpty();
     }
 
     private void fetchDeletes(Part part) {

@@ -66,6 +66,7 @@ final class Search {
             }
             int passed = selection.count();
             if (passed > 0) {
+                walk.noteMasking(group);
                 selection.remove(view.hidden(group));
             }
             int[] rows = selection.rows();

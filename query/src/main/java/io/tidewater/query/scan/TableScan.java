@@ -88,7 +88,7 @@ final class TableScan implements Scan {
 
     void readAhead() {
         if (found == null && keysAskedFor() == Integer.MAX_VALUE) {
-            new GroupWalk(parts, () -> filter, null, columnsRead(), reading.storage()).fetchFirstParts();
+            new GroupWalk(view, parts, () -> filter, null, columnsRead(), reading.storage()).fetchFirstParts();
         }
     }
 
@@ -225,7 +225,7 @@ final class TableScan implements Scan {
         List<Part> ordered = order != null || byKey
                 ? parts.stream().sorted(order != null ? order : NEWEST_FIRST).toList()
                 : parts;
-        var walk = new GroupWalk(ordered, current, order, columnsRead(), reading.storage());
+        var walk = new GroupWalk(view, ordered, current, order, columnsRead(), reading.storage());
         var search = new Search(
                 view, walk, current, byKey ? keysAskedFor() : Long.MAX_VALUE, outputNeeds, reading.cancellation());
         lastSearch = search;

@@ -107,6 +107,17 @@ final class CachedGroup {
                 .keys;
     }
 
+    void readKeysAhead(TableSchema table) {
+        if (keys.peek() == null) {
+            table.keyColumns().forEach(this::readAhead);
+        }
+    }
+
+    boolean hasMaskThrough(long batch) {
+        MaskHistory history = masks.peek();
+        return history != null && history.reaches(batch);
+    }
+
     MaskHistory masks() {
         return masks.get(() -> new MaskHistory(layout.rows()));
     }

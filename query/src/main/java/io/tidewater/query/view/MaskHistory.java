@@ -40,6 +40,15 @@ final class MaskHistory implements Weighed {
         return kept.getLast();
     }
 
+    synchronized boolean reaches(long batch) {
+        for (Resolved mask : kept) {
+            if (mask.through >= batch) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Drops the masks that the new one covers. */
     synchronized void add(Resolved mask) {
         kept.removeIf(old -> old.from >= mask.from && old.through <= mask.through);

@@ -12,6 +12,7 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,7 @@ public final class TableView {
         }
         // The segments up to the applied batch are no longer at hand, so an older mask cannot be brought forward.
         if (known == null || known.through() < appliedBatch) {
+            readMaskAhead(group);
             long[] hidden = hideRewritten(group, initiallyHidden(group), appliedBatch);
             history.add(new MaskHistory.Resolved(batch, batch, hidden));
             return hidden;
@@ -118,6 +120,23 @@ public final class TableView {
         boolean unchanged = Arrays.equals(hidden, known.hidden());
         history.add(new MaskHistory.Resolved(unchanged ? known.from() : batch, batch, hidden));
         return hidden;
+    }
+
+    /** Whether {@link #hidden} has a recent mask to start from. */
+    public boolean hasMask(Group group) {
+        return group.part() instanceof Part.Feed || group.cached().hasMaskThrough(appliedBatch);
+    }
+
+    /** Starts to fetch the keys that the group's first mask is made from, so that it waits for them all at once. */
+    public void readMaskAhead(Group group) {
+        if (group.part() instanceof Part.Pending part && part.segment().deadRows() > 0) {
+            group.cached().readKeysAhead(schema);
+            group.readAhead(ChangeColumns.OPERATION);
+        }
+        forEachRewrite(group, appliedBatch, later -> {
+            group.cached().readKeysAhead(schema);
+            later.readKeysAhead(schema);
+        });
     }
 
     private long @Nullable [] initiallyHidden(Group group) {
@@ -149,6 +168,18 @@ public final class TableView {
     private long @Nullable [] hideRewritten(Group group, long @Nullable [] before, long after) {
         var mask = new GrowingMask(before, group.rows());
         KeyRange range = group.cached().layout().keys();
+        forEachRewrite(group, after, later -> {
+            Keys probes = later.keys(schema);
+            if (probes.anyIn(range)) {
+                KeyIntersection.forEachMatch(group.cached().keys(schema), probes, mask);
+            }
+        });
+        return mask.bits;
+    }
+
+    /** Visits the row groups, in segments of batches beyond {@code after}, whose keys can replace rows of this one. */
+    private void forEachRewrite(Group group, long after, Consumer<CachedGroup> visitor) {
+        KeyRange range = group.cached().layout().keys();
         int ownStep = group.part() instanceof Part.Pending part ? part.step() : -1;
         for (int i = rewrites.size() - 1; i >= 0; i--) {
             Part.Pending later = rewrites.get(i);
@@ -160,20 +191,13 @@ public final class TableView {
                     rewrites.subList(Math.max(0, i - FILES_AHEAD), i)
                             .forEach(next -> next.file().readIndexAhead());
                 }
-                intersect(group, range, later.file().groups(), mask);
-            }
-        }
-        return mask.bits;
-    }
-
-    private void intersect(Group group, KeyRange range, List<CachedGroup> later, GrowingMask mask) {
-        for (int i = firstReaching(later, range); i < later.size(); i++) {
-            if (later.get(i).layout().keys().min().compareTo(range.max()) > 0) {
-                break;
-            }
-            Keys probes = later.get(i).keys(schema);
-            if (probes.anyIn(range)) {
-                KeyIntersection.forEachMatch(group.cached().keys(schema), probes, mask);
+                List<CachedGroup> groups = later.file().groups();
+                for (int next = firstReaching(groups, range);
+                        next < groups.size()
+                                && groups.get(next).layout().keys().min().compareTo(range.max()) <= 0;
+                        next++) {
+                    visitor.accept(groups.get(next));
+                }
             }
         }
     }
