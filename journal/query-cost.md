@@ -55,3 +55,38 @@ a full scan fell from 7.6 to 3.0 s and a selective join from 12.8 to 7.5 s. That
 Two thirds of a `COPY` was turning values into text on the session's thread, so up to four runs of rows are now encoded on others. 1.2M shipments took 0.35 s in place of 0.91 s.
 
 A query of 1M to 4M rows used one thread however idle the node was. It now takes the heavy lane while that is empty: TPC-H's query 13 fell from 316 to 72 ms, for half as much CPU again.
+
+## Queries that nobody had tuned
+
+51 ad-hoc queries ran on 20M events and 3M orders mirrored from PostgreSQL 15, and their answers were compared with its. The node had 7 cores of a busy machine. These are single warm runs, in seconds.
+
+| query | before | after | CPU before | CPU after | cause |
+|---|---|---|---|---|---|
+| Group by a text, with a sum and a mean | 0.40 | 0.23 | 0.4 | 0.7 | One thread: [the lane had a quarter of the cores](sharing-a-node.md#idle-cores). |
+| Group by `date_bin` | 54 | 0.30 | 70 | 1.6 | The constant interval was parsed for every row. |
+| `floor(extract(epoch …) / 3600) * 3600` | 35 | 1.8 | 40 | 9.1 | Four calls on text. DuckDB's own division of wide decimals still took 19 CPU-seconds, so values that fit 18 digits are narrowed first. |
+| `to_char(at, 'YYYY-MM')` | 11 | 0.26 | 14 | 1.2 | Times are now cut to what shows, so rows share a call. |
+| `date_trunc` in a zone | 3.5 | 0.36 | 4.0 | 1.6 | The zone's rules for every row, and now a table. |
+| `avg(amount / ms)` | 21 | 2.9 | 27 | 11 | Limbs crossed as text, and now as a struct. |
+| `sum` of a `numeric` without a scale | 1.3 | 0.24 | 1.6 | 0.4 | The same. |
+| Two `->>` | 4.5 | 0.75 | 5.5 | 2.1 | Every member was built to find one. |
+| Mean of intervals and of their epochs | over 12 | 1.3 | over 14 | 4.1 | Fields of intervals went through text. |
+| `~` | 4.2 | 2.2 | 5.6 | 9.0 | Threads contend for the cache of patterns. |
+
+PostgreSQL, with three processes, is still two to five times as fast at the JSON, interval and division queries.
+
+With six threads, five queries first became slower than with one: a sum of 3M rows took 12 s. The compiler had reached its limit on recompiling the loop that calls our functions, which from then on deoptimised
+on every row. Query nodes now raise that limit.
+
+### A scan of more than the caches hold
+
+Kestrel's line items were summed with 35M changes pending in 54 files, behind S3's latency. A wall-clock profile put most of the wait in masks, which fetched the keys of later segments one request at a time. A scan that masks most of its groups now
+fetches those keys ahead, and whole files within its window. Old and new ran in turn.
+
+| caches | before | more threads alone | after |
+|---|---|---|---|
+| 150 MB of memory and 200 MB of disk, for about 550 MB | 12.8 to 13.8 s | 7.6 to 10.3 s | 2.4 to 3.6 s |
+| Large enough, cold | 3.2 s | | 1.7 s |
+| Large enough, warm | 0.17, 0.21 s | | 0.09, 0.14 s |
+
+It still fetches every column. 720M pending rows were not run again.

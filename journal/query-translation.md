@@ -95,6 +95,27 @@ Now all 104 of the tools are the same. The analysts' were split, extended and re
 | `sum(a / b) FILTER (WHERE b > 0)` failed. | DuckDB computes arguments ahead of the filter. | The same. |
 | `~* 'i'` matched `ı`. | Java folds both sides twice; PostgreSQL adds each pattern letter's two cases. | The pattern is expanded likewise. |
 
+## A third round
+
+A new schema was mirrored from PostgreSQL 15 by a running cluster, with tables of up to 20M rows, so that queries ran on several threads.
+
+| what was asked | result |
+|---|---|
+| 3,821 answers of prepared statements, between 213 rounds of random writes, `TRUNCATE`, key changes, type changes, renames, new enum labels and changes of time zone; in `live`, `applied` and `REPEATABLE READ` blocks | All the same. They were aimed at filters left to scans, top-N, semi-joins, reused answers and dictionaries. |
+| 194 statements of analysts, aimed at gaps | No other rows, but about 80 refusals. Six kinds are now answered (see the manual). |
+| 65 queries that lean on order or on volatile functions, and 30,000 generated regular expressions | The kinds below. After the fixes, 27,000 expressions gave no other answer. |
+| 74 variants of a CSV file through `COPY`, and 25 of the cluster's file, as people and spreadsheets save them | No silent misread. Every CSV file was read or refused as by PostgreSQL, but for a NaN in a `numeric(p,s)` and the code of 8 errors. |
+
+| wrong answer | cause | remedy |
+|---|---|---|
+| `string_agg(t, ',') FROM a, unnest(tags) t GROUP BY id` was reversed. So were windows and `LIMIT` over sets, and ties in an ordered subquery's windows differed. | DuckDB's lateral join is a hash join. SQL promises no order here, but PostgreSQL always gives one. | `Sequence` carries hidden keys, which are computed only where order shows. |
+| `DISTINCT ON` beside a set gave one element for each row. | With `ORDER BY`, PostgreSQL expands the set last. | Refused. |
+| `(\w*)*` and `(?:(b))*$` captured other text. | Java ends on an empty repetition, and keeps the groups of failed attempts. | Refused, unless the repetitions can fall in only one way. |
+| A correlated subquery with `random()` gave equal rows one value. | It runs once for each distinct outer value. | A random value is passed in beside it. |
+
+An ordered subquery that is joined to a table keeps its order here. In PostgreSQL that depends on the plan, so the test uses a lateral join.
+Still refused, and likely to be asked for: JSON paths, `RANGE` in days outside UTC, `TZ` in `to_char`, and `IntervalStyle = iso_8601`.
+
 ## Aggregates of floats
 
 We had assumed that only the order of rows separates our digits from PostgreSQL's. Asking it in 300 orders showed otherwise: the standard

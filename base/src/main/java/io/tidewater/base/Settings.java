@@ -100,7 +100,7 @@ public final class Settings {
     public static final Setting<OptionalLong> QUERY_HEAVY_THREADS = add(
             "query.heavy_threads",
             "auto",
-            "Threads that the heavy queries of a query node share. `auto` is a quarter of the cores, or one for each 256MB of `query.memory`.",
+            "Threads that the heavy queries of a query node share. `auto` is a quarter of the cores and more while they are idle, but at most one for each 256MB of `query.memory`.",
             text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(positive(Units.count(text))));
     public static final Setting<Long> QUERY_RESULT_CACHE = add(
             "query.result_cache",

@@ -5,6 +5,7 @@ import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.table.access.Grants;
@@ -85,6 +86,17 @@ class SharingTest {
                     .containsExactly("t");
         }
         assertThat(runaways).map(CompletableFuture::join).containsOnly("57014");
+    }
+
+    @Test
+    void sessionsOfTheTwoDatabasesShareNoTranslationThatNamesOne() throws SQLException {
+        String sql = "SELECT count(*) FROM live.public.numbers WHERE n <= 7";
+        rows(owner, "SET enable_seqscan = off");
+        assertThat(rows(owner, sql)).containsExactly("7");
+
+        try (Connection applied = server.connect("applied", ClusterConfig.OWNER, "owner")) {
+            assertThat(failure(applied, sql)).isEqualTo("0A000");
+        }
     }
 
     @Test
