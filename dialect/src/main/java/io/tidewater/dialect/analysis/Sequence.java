@@ -5,6 +5,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -71,9 +72,10 @@ record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
 
     /** Breaks the ties of the windows whose frames that does not change. */
     Expr inWindows(Expr value) {
-        if (!(value instanceof Aggregate call && call.clauses().window() instanceof Aggregate.Window window)) {
+        if (!(value instanceof Aggregate call && call.isWindowed())) {
             return value.map(this::inWindows);
         }
+        Aggregate.Window window = Objects.requireNonNull(call.clauses().window());
         String frame = window.frame();
         if (frame.isEmpty()
                 && window.order().isEmpty()
