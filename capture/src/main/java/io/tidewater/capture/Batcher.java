@@ -33,7 +33,7 @@ final class Batcher implements ChangeSink {
     private @Nullable OpenTransaction latest;
     private @Nullable ByteOutput spare;
 
-    private ChangeBuffer buffer = new ChangeBuffer();
+    private ChangeBuffer buffer;
     private final List<SchemaChange> schemaChanges = new ArrayList<>();
     private @Nullable Ending ending;
     private long position;
@@ -46,6 +46,7 @@ final class Batcher implements ChangeSink {
         this.batchBytes = batchBytes;
         this.uploader = uploader;
         this.publisher = publisher;
+        this.buffer = uploader.newBuffer();
     }
 
     @Override
@@ -145,7 +146,7 @@ final class Batcher implements ChangeSink {
         if (ending != null) {
             publisher.submit(
                     new Batch(ending.commit(), ending.cursor(), List.copyOf(schemaChanges), uploader.upload(buffer)));
-            buffer = new ChangeBuffer();
+            buffer = uploader.newBuffer();
             schemaChanges.clear();
             ending = null;
         }

@@ -14,7 +14,12 @@ final class ChangeBuffer {
     record Truncate(Truncation step) implements Part {}
 
     private final SortedMap<Integer, List<Part>> tables = new TreeMap<>();
+    private final PagePool pool;
     private long weight;
+
+    ChangeBuffer(PagePool pool) {
+        this.pool = pool;
+    }
 
     /** The run that the table's next rows belong in. */
     TableRun runFor(TableSchema table) {
@@ -22,7 +27,7 @@ final class ChangeBuffer {
         if (!parts.isEmpty() && parts.getLast() instanceof TableRun run && run.accepts(table)) {
             return run;
         }
-        TableRun run = new TableRun(table);
+        TableRun run = new TableRun(table, pool);
         parts.add(run);
         return run;
     }

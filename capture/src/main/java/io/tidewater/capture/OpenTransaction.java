@@ -129,7 +129,7 @@ final class OpenTransaction {
 
     /** Sends the changes in memory to the store as the next chunk. */
     void spill(Uploader uploader) {
-        ChangeBuffer chunk = new ChangeBuffer();
+        ChangeBuffer chunk = uploader.newBuffer();
         copyTo(chunk, null);
         chunks.add(new Chunk(firstInMemory, uploader.upload(chunk)));
         cutsInARow = cutting ? cutsInARow + 1 : 0;

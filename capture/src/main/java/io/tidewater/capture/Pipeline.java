@@ -44,7 +44,7 @@ final class Pipeline {
         this.writer = writer;
         this.fenceSlot = writer.last().slot();
         this.progressNanos = environment.nanoTime();
-        this.uploader = new Uploader(environment, store, writer.epoch());
+        this.uploader = new Uploader(environment, store, writer.epoch(), new PagePool(options.batchBytes()));
         this.publisher = new Publisher(environment, source, writer, fence, options);
         this.batcher = new Batcher(fence.through(), options.batchBytes(), uploader, publisher);
     }

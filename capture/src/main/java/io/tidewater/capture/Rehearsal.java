@@ -48,7 +48,7 @@ public final class Rehearsal {
     }
 
     private static void encodeRows() {
-        var run = new TableRun(TABLE);
+        var run = new TableRun(TABLE, new PagePool(0));
         var row = new RowWriter();
         for (int id = 1; id <= ROWS; id++) {
             byte[] note = Integer.toString(id).getBytes(UTF_8);

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to one table in commit order, under one schema and with no truncation between: at most two segments. */
 final class TableRun implements ChangeBuffer.Part {
-    /** Small enough for the collector to treat as ordinary objects. */
-    private static final int MAX_PAGE_BYTES = 256 << 10;
-
     private static final int GATHERED_ROWS = 512;
 
     record Encoded(Segment.Kind kind, EncodedFile file, int deadRows) {}
@@ -32,11 +29,13 @@ final class TableRun implements ChangeBuffer.Part {
     private record CommitRows(Commit commit, int firstRow, int endRow) {}
 
     private final TableSchema table;
+    private final PagePool pool;
     private final List<ByteOutput> pages = new ArrayList<>();
     private final List<CommitRows> commits = new ArrayList<>();
     private int rows;
 
-    TableRun(TableSchema table) {
+    TableRun(TableSchema table, PagePool pool) {
+        this.pool = pool;
         this.table = table;
     }
 
@@ -49,8 +48,8 @@ final class TableRun implements ChangeBuffer.Part {
         if (pages.isEmpty() || pages.getLast().array().length - pages.getLast().size() < length) {
             int grown = pages.isEmpty()
                     ? 0
-                    : Math.min(MAX_PAGE_BYTES / 2, pages.getLast().size()) * 2;
-            pages.add(new ByteOutput(Math.max(length, grown)));
+                    : Math.min(PagePool.PAGE_BYTES / 2, pages.getLast().size()) * 2;
+            pages.add(pool.take(Math.max(length, grown)));
         }
         pages.getLast().write(records, start, length);
         if (commit != null) {
@@ -62,7 +61,6 @@ final class TableRun implements ChangeBuffer.Part {
     /** Uses the run up. Rewrites come first, so that nobody looks for their keys among the inserts. */
     List<Encoded> encode() {
         RowRecords.Located located = RowRecords.locate(table, pages, rows);
-        pages.clear();
         // The sort is stable, which leaves the changes of one key in the order of position and sequence.
         int[] order = KeyOrder.sort(located.keys());
         SortedChanges sorted = new SortedChanges(
@@ -81,6 +79,8 @@ final class TableRun implements ChangeBuffer.Part {
                         kind == Segment.Kind.INSERTS ? 0 : sorted.deadRows().count()));
             }
         }
+        pages.forEach(pool::giveBack);
+        pages.clear();
         return segments;
     }
 

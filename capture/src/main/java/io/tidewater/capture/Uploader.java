@@ -40,15 +40,21 @@ final class Uploader {
     private final Environment environment;
     private final ObjectStore store;
     private final long epoch;
+    private final PagePool pages;
     private final List<InFlight> inFlight = new ArrayList<>();
     private long nextObject;
     private volatile Optional<String> trouble = Optional.empty();
     private volatile boolean stopped;
 
-    Uploader(Environment environment, ObjectStore store, long epoch) {
+    Uploader(Environment environment, ObjectStore store, long epoch, PagePool pages) {
+        this.pages = pages;
         this.environment = environment;
         this.store = store;
         this.epoch = epoch;
+    }
+
+    ChangeBuffer newBuffer() {
+        return new ChangeBuffer(pages);
     }
 
     /** Takes over the buffer. It waits out an unreachable store, until {@link #stop}. */
