@@ -221,6 +221,21 @@ class CaptureTest {
     }
 
     @Test
+    void batchesOfManyPagesShareThemWithoutMixingTheirRows() {
+        createTable(source);
+        for (long transaction = 2; transaction < 1500; transaction++) {
+            insert(source, transaction, -100 * transaction, -100 * transaction + 100);
+            source.commit(transaction);
+        }
+        var options = new CaptureOptions(
+                OPTIONS.interval(), OPTIONS.heartbeatInterval(), OPTIONS.serveDelay(), 3 << 20, 12 << 20);
+
+        run(new Capture(environment, store, MIRROR, source, options, appliedRows::get), Duration.ofSeconds(60));
+
+        assertThat(published().changes).isEqualTo(source.committed);
+    }
+
+    @Test
     void theChunksOfRolledBackTransactionsAreVoided() {
         createTable(source);
         // None is large, but together they pass the bound on memory.
