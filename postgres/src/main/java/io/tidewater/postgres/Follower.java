@@ -5,6 +5,7 @@ import io.tidewater.capture.ResumeRequest;
 import io.tidewater.pgwire.codec.DateTimes;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.stream.ChangeDecoder;
 import io.tidewater.postgres.stream.Message;
 import io.tidewater.postgres.stream.MessageQueue;
@@ -131,9 +132,15 @@ final class Follower implements AutoCloseable {
         try {
             decode(wait);
         } catch (ValueDecoder.TextNeeded e) {
-            lessons.needsText = true;
-            throw new ResumeRequest("the stream switches to text, since " + e.getMessage());
+            throw switchToText(e);
+        } catch (DatabaseException e) {
+            throw e.isMissingFunction() && !lessons.needsText ? switchToText(e) : e;
         }
+    }
+
+    private ResumeRequest switchToText(RuntimeException cause) {
+        lessons.needsText = true;
+        return new ResumeRequest("the stream switches to text: " + cause.getMessage());
     }
 
     private void decode(Duration wait) {

@@ -35,7 +35,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     /** A server that has failed may never close its connections. */
     private static final Duration SILENCE = Duration.ofSeconds(30);
 
-    private static final int TICKS_PER_LOOK_AT_PRIVILEGES = 10;
+    private static final int TICKS_PER_LOOK_AT_TABLES = 10;
 
     /** What the database last said. */
     record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach, long nanoTime) {}
@@ -113,11 +113,15 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 CompletableFuture<Long> asked = Objects.requireNonNull(nextLogEnd.getAndSet(new CompletableFuture<>()));
                 asked.complete(link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"));
                 link.update("SELECT @mirror@.emit('{\"kind\": \"tick\"}')");
-                if (tick % TICKS_PER_LOOK_AT_PRIVILEGES == 0) {
+                if (tick % TICKS_PER_LOOK_AT_TABLES == 0) {
                     // No event trigger fires when a role is granted or revoked.
                     Map<Long, String> now = Installation.outOfReach(link);
                     Sets.symmetricDifference(outOfReach.keySet(), now.keySet()).forEach(this::announce);
                     outOfReach = now;
+                    // Nor does one for EXPLAIN ANALYZE CREATE TABLE AS. At first every table is announced anyway.
+                    if (tick > 0) {
+                        Installation.unpublished(link).forEach(this::announce);
+                    }
                 }
                 Collection<String> missing = outOfReach.values();
                 // A concurrent detach announces itself, but its weak lock lets an older description commit after that.

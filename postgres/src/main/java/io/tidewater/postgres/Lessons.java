@@ -1,6 +1,8 @@
 package io.tidewater.postgres;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -12,8 +14,8 @@ final class Lessons {
     /** Some table has a type that the mirror cannot read in binary. */
     boolean needsText;
 
-    /** The history whose slot lacks its log. */
-    OptionalLong lostLog = OptionalLong.empty();
+    /** By history, why its slot's log cannot be read. */
+    final Map<Long, String> lostLogs = new HashMap<>();
 
     /** The end of a commit whose transaction must not be streamed while it is open. */
     long unstreamedThrough;

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresSource implements ChangeSource, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PostgresSource.class);
     private static final long INDEX_CACHE_BYTES = 64 << 20;
+    private static final String LOG_DROPPED = "PostgreSQL dropped log that the replication slot needed";
     private static final Duration TICK_PATIENCE = Duration.ofSeconds(3);
 
     private final NodeContext context;
@@ -127,8 +128,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (slot.isEmpty() || slot.get().confirmed() > last.restartPoint()) {
             return Optional.of("the replication slot was dropped or moved");
         }
-        return slot.filter(it -> it.lost() || lessons.lostLog.equals(OptionalLong.of(last.history())))
-                .map(_ -> "PostgreSQL dropped log that the replication slot needed");
+        return slot.get().lost() ? Optional.of(LOG_DROPPED) : Optional.ofNullable(lessons.lostLogs.get(last.history()));
     }
 
     private long createSlot(Link link) {
@@ -172,10 +172,12 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         try {
             current.read(patience);
         } catch (DatabaseException e) {
-            if (!e.isMissingLog()) {
+            if (!e.isMissingLog() && !e.isUnconvertibleText()) {
                 throw e;
             }
-            lessons.lostLog = OptionalLong.of(requireNonNull(resumed).start().history());
+            lessons.lostLogs.put(
+                    requireNonNull(resumed).start().history(),
+                    e.isMissingLog() ? LOG_DROPPED : "the log holds text that PostgreSQL cannot convert to UTF-8");
             throw new ResumeRequest(String.valueOf(e.getMessage()));
         }
         return false;

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
@@ -43,6 +44,7 @@ public final class Copier implements AutoCloseable {
     private static final int LAST_RANGES = 2;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration CORRECTION_PAUSE = Duration.ofSeconds(5);
 
     /** What the copier needs written to the log. */
     public interface Requests {
@@ -232,6 +234,15 @@ public final class Copier implements AutoCloseable {
                     catalog.copyAgain(table, "it has changed since its copy began");
                 }
                 notBeforeNanos = System.nanoTime() + RETRY_PAUSE.toNanos();
+            }
+            case DatabaseException e
+            when e.isUnconvertibleText() -> {
+                String trouble =
+                        "%s holds text that cannot be converted to UTF-8, and is copied once that is corrected or its column excluded."
+                                .formatted(table.source());
+                catalog.copyAgain(table, String.valueOf(e.getMessage())); // The other tables go first.
+                status = Optional.of(trouble);
+                notBeforeNanos = System.nanoTime() + CORRECTION_PAUSE.toNanos();
             }
             default -> {
                 Throwables.throwIfUnchecked(failure);

@@ -24,6 +24,7 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
             SET search_path = pg_catalog; SET row_security = off; SET standard_conforming_strings = on; SET jit = off;
             SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+            SET quote_all_identifiers = off; SET array_nulls = on; SET enable_tidscan = on;
             SET idle_session_timeout = 0; SET synchronous_commit = local; SET client_min_messages = warning;
             SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
             SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('server_version_num')::int >= 170000""";

@@ -8,6 +8,8 @@ import java.sql.SQLException;
 public final class DatabaseException extends UserError {
     private static final String UNDEFINED_FILE = "58P01";
 
+    private static final String UNTRANSLATABLE_CHARACTER = "22P05";
+
     private final String state;
 
     public DatabaseException(SQLException cause) {
@@ -21,6 +23,16 @@ public final class DatabaseException extends UserError {
     /** How a slot fails whose log is gone although PostgreSQL has not marked it as lost. */
     public boolean isMissingLog() {
         return state.equals(UNDEFINED_FILE);
+    }
+
+    /** Whether the database holds text that has no form in UTF-8, as most of its other encodings allow. */
+    public boolean isUnconvertibleText() {
+        return state.equals(SqlState.CHARACTER_NOT_IN_REPERTOIRE.code()) || state.equals(UNTRANSLATABLE_CHARACTER);
+    }
+
+    /** How sending a value in binary fails if a type within it has no such form. */
+    public boolean isMissingFunction() {
+        return state.equals(SqlState.UNDEFINED_FUNCTION.code());
     }
 
     boolean isRefusedPrivilege() {

@@ -114,6 +114,16 @@ public final class Installation {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }
 
+    /** The tables that should be mirrored, but that the log says nothing of. */
+    public static List<Long> unpublished(Link link) {
+        return link.query("""
+                SELECT root::bigint FROM (
+                  SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
+                  WHERE CASE WHEN relkind = 'r' AND relpersistence = 'p' AND oid >= 16384 THEN NOT @mirror@.is_published(oid) END
+                ) tables(root) WHERE @mirror@.obstacle(root) IS NULL
+                """, row -> row.getLong(1));
+    }
+
     /** Records the settings, which take effect on each table when it is next prepared. */
     private static void configure(Link link, ClusterConfig config) {
         link.update(

@@ -142,11 +142,8 @@ public final class Catalog {
     }
 
     /** The rows of a table or partition changed without row events. */
-    public void rowsChanged(long leaf, String reason) {
-        MirroredTable owner = byLeaf.get(leaf);
-        if (owner != null) {
-            copyAgain(owner, reason);
-        }
+    public void rowsChanged(long oid, String reason) {
+        find(oid).ifPresent(table -> copyAgain(table, reason));
     }
 
     public void copyAgain(MirroredTable table, String reason) {

@@ -11,6 +11,7 @@ import java.util.Set;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Notice.Described.class, name = "described"),
     @JsonSubTypes.Type(value = Notice.Rewritten.class, name = "rewritten"),
+    @JsonSubTypes.Type(value = Notice.Doubted.class, name = "doubted"),
     @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
     @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
     @JsonSubTypes.Type(value = Notice.Tick.class, name = "tick")
@@ -26,6 +27,9 @@ public sealed interface Notice {
 
     /** The values in a table or partition may have changed without row events. */
     record Rewritten(long oid) implements Notice {}
+
+    /** A transaction that may not see the newest catalog has changed the table, so it should be described afresh. */
+    record Doubted(long oid) implements Notice {}
 
     /** A table or partition is gone. */
     record Dropped(long oid) implements Notice {}

@@ -85,11 +85,12 @@ CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns (root oid) RETURNS SETOF pg
   WHERE attnum NOT IN (SELECT number FROM @mirror@.excluded_columns WHERE relation = root)
 $$;
 
--- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while.
+-- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while, and so may
+-- one that some partition still lacks.
 CREATE OR REPLACE FUNCTION @mirror@.key (root oid) RETURNS smallint[] LANGUAGE sql STABLE AS $$
   SELECT coalesce((
-    SELECT conkey FROM pg_constraint
-    WHERE conrelid = root AND contype = 'p' AND NOT condeferrable
+    SELECT conkey FROM pg_constraint JOIN pg_index ON indexrelid = conindid
+    WHERE conrelid = root AND contype = 'p' AND NOT condeferrable AND indisvalid
       AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root))), '{}')
 $$;
 
@@ -270,6 +271,8 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.describe_column (a pg_attribute) RETURNS json LANGUAGE sql STABLE
 SET
+  quote_all_identifiers = off
+SET
   search_path = pg_catalog,
   pg_temp AS $$
   WITH RECURSIVE under(type, typmod) AS (
@@ -313,6 +316,20 @@ CREATE OR REPLACE FUNCTION @mirror@.describe (root oid) RETURNS json LANGUAGE sq
   FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = root AND @mirror@.obstacle(root) IS NULL
 $$;
 
+-- Whether another transaction has created or altered a table since this one took its snapshot.
+CREATE OR REPLACE FUNCTION @mirror@.changed_since_snapshot (root oid) RETURNS boolean LANGUAGE sql AS $$
+  WITH parts(id) AS (SELECT root UNION SELECT relid::oid FROM pg_partition_tree(root)),
+  -- Not joins: this transaction may see a row twice, and a join on a unique key stops at the first.
+  classes AS (SELECT xmax, relnamespace FROM pg_class WHERE oid = ANY (ARRAY(SELECT id FROM parts))),
+  replacers(id) AS (
+    SELECT xmax FROM classes UNION ALL SELECT xmax FROM pg_attribute WHERE attrelid = root
+    UNION ALL SELECT xmax FROM pg_namespace WHERE oid = ANY (ARRAY(SELECT relnamespace FROM classes)))
+  SELECT EXISTS (SELECT FROM parts WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND attname = 'ctid'))
+    -- Rows carry only the low half of a transaction's id.
+    OR EXISTS (SELECT FROM replacers, CAST(pg_current_xact_id()::text AS bigint) own WHERE CASE WHEN id <> '0'
+      THEN pg_xact_status((own + (id::text::bigint - own)::bit(32)::int)::text::xid8) = 'committed' END)
+$$;
+
 -- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
 CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql
 SET
@@ -324,6 +341,8 @@ SET
 SET
   extra_float_digits = 3
 SET
+  quote_all_identifiers = off
+SET
   bytea_output = 'hex' AS $$
 DECLARE leaves oid[];
 BEGIN
@@ -334,6 +353,14 @@ BEGIN
     EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
       RAISE lock_not_available USING MESSAGE = format('table %s was renamed or dropped while Tidewater waited for it', root);
     END;
+  END IF;
+  -- DDL acts on the newest catalog, but these functions read it as of the transaction's snapshot.
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint));
+    IF @mirror@.changed_since_snapshot(root) THEN
+      PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', root::bigint));
+      RETURN;
+    END IF;
   END IF;
   PERFORM @mirror@.prepare(root);
   leaves := ARRAY(SELECT @mirror@.leaves(root) WHERE @mirror@.obstacle(root) IS NULL);
@@ -353,8 +380,10 @@ CREATE OR REPLACE FUNCTION @mirror@.announce_all (relations oid[]) RETURNS bigin
     UNION SELECT i.inhrelid FROM affected JOIN pg_inherits i ON i.inhparent = affected.oid
       JOIN pg_class parent ON parent.oid = i.inhparent AND parent.relkind = 'r')
   SELECT count(@mirror@.announce(oid)) FROM (
-    SELECT DISTINCT unnest(ARRAY[c.oid, coalesce(pg_partition_root(c.oid), c.oid)]) AS oid
-    FROM pg_class c WHERE oid = ANY (ARRAY(SELECT oid FROM affected)) AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't') tables
+    SELECT DISTINCT unnest(ARRAY[oid, coalesce(pg_partition_root(oid), oid)]) AS oid FROM affected
+    -- The last test is null only if the relation is gone. It may also be newer than this transaction's snapshot.
+    WHERE coalesce((SELECT relkind IN ('r', 'p', 'f') AND relpersistence <> 't' FROM pg_class c WHERE c.oid = affected.oid),
+      pg_table_is_visible(oid) IS NOT NULL)) tables
 $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
@@ -392,11 +421,15 @@ BEGIN
       -- The command does not name the partition that it attached or detached, but it has locked it.
       named := named || ARRAY(SELECT relation FROM pg_locks
         WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
+    ELSIF TG_TAG = 'ALTER INDEX' THEN
+      named := named || ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (named) AND indisprimary);
     ELSIF TG_TAG = 'ALTER SCHEMA' THEN
       named := ARRAY(SELECT oid FROM pg_class WHERE relnamespace IN (SELECT objid FROM pg_event_trigger_ddl_commands()));
     ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
       named := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384);
     END IF;
+    -- The command does not name the tables that were made of the type.
+    named := named || ARRAY(SELECT oid FROM pg_class WHERE TG_TAG = 'ALTER TYPE' AND reloftype <> 0);
     -- A table's row type may be the type of another's column.
     IF TG_TAG = 'ALTER TYPE' OR EXISTS (SELECT FROM pg_class c JOIN pg_type t ON t.oid = c.reltype
         JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid IN (t.oid, t.typarray)
