@@ -268,6 +268,7 @@ final class Follower implements AutoCloseable {
                 commits.sum(),
                 copier.copiedRows(),
                 slot.catchUps(),
+                slot.failedCatchUps(),
                 slot.queue().streamedMessages());
     }
 
@@ -280,6 +281,7 @@ final class Follower implements AutoCloseable {
             long commits,
             long copiedRows,
             long catchUps,
+            long failedCatchUps,
             long streamedMessages) {}
 
     @Override

@@ -7,6 +7,7 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.database.RestartPoints;
 import io.tidewater.postgres.database.Slot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,8 +104,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     private void keepTicking() throws InterruptedException {
         try (Link link = links.connect(SILENCE)) {
-            boolean canMarkRestarts = link.test(
-                    "SELECT coalesce(has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE'), false)");
+            var restartPoints = new RestartPoints(link);
             Map<Long, String> outOfReach = Map.of();
             for (long tick = 0; ; tick++) {
                 if (!Installation.isIntact(link)) {
@@ -133,9 +133,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing, System.nanoTime()));
                 if (tickWanted.tryAcquire(TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
                     tickWanted.drainPermits();
-                } else if (canMarkRestarts) {
-                    // Decoding can only restart at such a record, and PostgreSQL writes one just every 15 seconds.
-                    link.run("SELECT pg_log_standby_snapshot()");
+                } else {
+                    restartPoints.mark(endOfLog);
                 }
             }
         }

@@ -76,6 +76,7 @@ public final class PostgresCaptureNode implements Node {
             progress.copy().ifPresent(problems::add);
             gauges.put(Gauges.COMMITS, progress.commits());
             gauges.put("catch_ups_total", progress.catchUps());
+            gauges.put("failed_catch_ups_total", progress.failedCatchUps());
             gauges.put("streamed_changes_total", progress.streamedMessages());
             gauges.put("copied_rows_total", progress.copiedRows());
             progress.health().ifPresent(health -> {

@@ -7,6 +7,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.RestartPoints;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.stream.SlotReader;
 import io.tidewater.query.snapshot.Snapshot;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,7 +113,57 @@ class RecoveryTest extends OnEachVersion {
         rig.startCapture();
         rig.settled();
         assertThat(rig.report().gauge("catch_ups_total").orElseThrow()).isPositive();
+        assertThat(rig.report().gauge("failed_catch_ups_total").orElseThrow()).isZero();
         assertThat(MirrorRig.table(rig.assertMirrored(), "history").id()).isEqualTo(history);
+    }
+
+    @Test
+    void catchingUpIsTriedAgainAfterAFailureAndGoesOnBesideAnOpenTransaction() throws SQLException {
+        String rename = "ALTER FUNCTION pg_catalog.%s(name, name, boolean) RENAME TO %s";
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)", rename.formatted("pg_copy_logical_replication_slot", "gone"));
+        rig.set("source.catch_up_backlog", "64kB");
+        rig.start();
+        LongSupplier failed =
+                () -> (long) rig.report().gauge("failed_catch_ups_total").orElseThrow();
+        LongSupplier begun = () -> (long) rig.report().gauge("catch_ups_total").orElseThrow();
+        writeUntil("a catch-up has failed", () -> failed.getAsLong() > 0);
+        rig.sql(rename.formatted("gone", "pg_copy_logical_replication_slot"));
+        long failures = failed.getAsLong();
+        try (Connection open = rig.connect()) {
+            writeUntil("another has begun", () -> begun.getAsLong() > failures);
+            open.createStatement().execute("BEGIN; INSERT INTO t DEFAULT VALUES");
+            for (int i = 0; i < 5; i++) {
+                writeUntil("one more burst is written", () -> true);
+            }
+            open.createStatement().execute("COMMIT");
+        }
+        rig.assertMirrored();
+        assertThat(failed.getAsLong()).isEqualTo(failures);
+    }
+
+    @Test
+    void markingARestartPointLeavesNoSlotBehind() {
+        rig.start();
+        String slot = Database.of(rig.config()).name();
+        try (Link link = Database.of(rig.config()).connect()) {
+            var points = new RestartPoints(link);
+            rig.sql("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 70000000))");
+            long end = Slot.endOfLog(link);
+            points.mark(end);
+            assertThat(rig.query("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"))
+                    .containsExactly(slot);
+            Eventually.until(
+                    "the restart point has passed the filler",
+                    () -> Slot.find(link).orElseThrow().restartPoint() > end - 1_000_000);
+        }
+    }
+
+    private void writeUntil(String goal, BooleanSupplier reached) {
+        Eventually.until(goal, () -> {
+            rig.sql(
+                    "DO $$ BEGIN FOR i IN 1..20 LOOP INSERT INTO t SELECT FROM generate_series(1, 200); COMMIT; END LOOP; END $$");
+            return reached.getAsBoolean();
+        });
     }
 
     @Test

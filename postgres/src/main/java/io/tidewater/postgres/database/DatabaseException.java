@@ -7,8 +7,7 @@ import java.sql.SQLException;
 /** PostgreSQL refused a request or could not be reached. */
 public final class DatabaseException extends UserError {
     private static final String UNDEFINED_FILE = "58P01";
-
-    private static final String UNTRANSLATABLE_CHARACTER = "22P05";
+    private static final String CONFIGURATION_LIMIT_EXCEEDED = "53400";
 
     private final String state;
 
@@ -27,12 +26,17 @@ public final class DatabaseException extends UserError {
 
     /** Whether the database holds text that has no form in UTF-8, as most of its other encodings allow. */
     public boolean isUnconvertibleText() {
-        return state.equals(SqlState.CHARACTER_NOT_IN_REPERTOIRE.code()) || state.equals(UNTRANSLATABLE_CHARACTER);
+        return state.equals(SqlState.CHARACTER_NOT_IN_REPERTOIRE.code())
+                || state.equals(SqlState.UNTRANSLATABLE_CHARACTER.code());
     }
 
     /** How sending a value in binary fails if a type within it has no such form. */
     public boolean isMissingFunction() {
         return state.equals(SqlState.UNDEFINED_FUNCTION.code());
+    }
+
+    boolean isOutOfSlots() {
+        return state.equals(CONFIGURATION_LIMIT_EXCEEDED);
     }
 
     boolean isRefusedPrivilege() {

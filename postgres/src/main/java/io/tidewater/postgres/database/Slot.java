@@ -65,12 +65,9 @@ public record Slot(long confirmed, long restartPoint, boolean active, boolean lo
         }
     }
 
-    /** Confirms a place while no stream reads the slot. */
-    public static void advance(Link link, long place) {
-        link.update("""
-                SELECT pg_replication_slot_advance(slot_name, '0/0'::pg_lsn + ?) FROM pg_replication_slots
-                WHERE slot_name = '@mirror@' AND confirmed_flush_lsn - '0/0' < ?
-                """, place, place);
+    /** Reads the log up to a place. The slot's restart point follows only through what was confirmed before. */
+    public static void advance(Link link, String slot, long place) {
+        link.update("SELECT pg_replication_slot_advance(?::name, '0/0'::pg_lsn + ?::bigint)", link.named(slot), place);
     }
 
     /** Returns whether there was a slot. */
@@ -80,6 +77,11 @@ public record Slot(long confirmed, long restartPoint, boolean active, boolean lo
             link.update("SELECT pg_drop_replication_slot('@mirror@')");
         }
         return exists;
+    }
+
+    /** How many more slots the server has room for. */
+    public static long free(Link link) {
+        return link.number("SELECT current_setting('max_replication_slots')::int - count(*) FROM pg_replication_slots");
     }
 
     /** The end of the log that is on disk. */

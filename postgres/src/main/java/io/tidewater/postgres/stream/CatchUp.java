@@ -3,6 +3,7 @@ package io.tidewater.postgres.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.database.Tasks;
 import java.sql.SQLException;
@@ -11,12 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -35,68 +36,57 @@ final class CatchUp implements AutoCloseable {
     /** The plugin's message follows the row's number of fields and the field's length. */
     private static final int PAYLOAD_OFFSET = 6;
 
-    /** A connection and its temporary slot. */
-    private record Lane(Link link, String slot) {
-        void copy(String original) {
-            link.update("SELECT pg_copy_logical_replication_slot(?::name, ?::name, true)", original, slot);
-        }
-
-        /** Fails if the slot is past the place. */
-        void skipTo(long place) {
-            if (link.test(
-                    "SELECT confirmed_flush_lsn - '0/0' <> ? FROM pg_replication_slots WHERE slot_name = ?",
-                    place,
-                    slot)) {
-                // One pass moves the restart point by only one step; a second takes it as far as it can go.
-                for (int pass = 0; pass < 2; pass++) {
-                    link.update("SELECT pg_replication_slot_advance(?::name, '0/0'::pg_lsn + ?)", slot, place);
-                }
-            }
-        }
-    }
+    /** Stretches start short, so that rows soon come, and grow to this many times the usual size. */
+    private static final int GROWTH = 4;
 
     /** @param reread how much log before the stretch had to be read as well */
-    private record Decoded(Lane lane, CopyOut rows, byte[] first, long reread) {}
+    private record Decoded(TemporarySlot lane, CopyOut rows, byte[] first, long reread) {}
 
     private final Link control;
     private final boolean binary;
     private final long stretchBytes;
-    private final Deque<Lane> idle = new ArrayDeque<>();
-    private final List<Link> links = new ArrayList<>();
+    private final Deque<TemporarySlot> idle = new ArrayDeque<>();
+    private final Links links;
+    private final List<Link> opened = new ArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("postgres-catch-up-", 0).factory());
 
     private final ExecutorService scouting = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("postgres-scout").factory());
 
-    CatchUp(Link control, boolean binary, long stretchBytes) {
+    CatchUp(Links links, Link control, boolean binary, long stretchBytes) {
+        this.links = links;
         this.control = control;
         this.binary = binary;
         this.stretchBytes = stretchBytes;
     }
 
     /** Reads until little of the log is left. Meanwhile it moves the slot itself up to {@code confirmed}. */
-    void readInto(MessageQueue queue, int lanes, Supplier<Link> connect, LongSupplier confirmed)
-            throws SQLException, InterruptedException {
-        for (int i = 0; i < lanes + 2; i++) {
-            links.add(connect.get());
+    void readInto(MessageQueue queue, int lanes, LongSupplier confirmed) throws SQLException, InterruptedException {
+        for (int i = 0; i < lanes; i++) {
+            Link link = track(links.connect());
+            // The result waits on the server for its turn, in memory as far as it fits.
+            link.run("SET work_mem = '64MB'");
+            idle.add(TemporarySlot.open(link));
         }
-        links.subList(0, lanes).forEach(link -> idle.add(open(link)));
-        Lane scout = open(links.get(lanes));
+        TemporarySlot scout = TemporarySlot.open(track(links.connectForReplication(Map.of())));
+        Link advancer = track(links.connect());
         Deque<Future<Decoded>> decoding = new ArrayDeque<>();
         Future<?> advancing = CompletableFuture.completedFuture(null);
         long next = queue.lastCommit();
         long reread = 0;
+        long longest = stretchBytes / 2;
         while (true) {
             long end = Slot.endOfLog(control);
+            long shortest = Math.max(stretchBytes / 4, reread / 2);
             // A transaction that the stream left unfinished is read however little log follows it.
-            while (!idle.isEmpty() && end - next > (queue.openMessages() > 0 ? 0 : stretchBytes / 16)) {
-                long share = Math.ceilDiv(end - next, idle.size());
-                long size =
-                        Math.min(Math.clamp(share, stretchBytes / 4, Math.max(stretchBytes, 2 * reread)), end - next);
-                size = end - next - size <= stretchBytes / 16 ? end - next : size;
+            long leftToStream = queue.openMessages() > 0 ? 0 : stretchBytes / 16;
+            while (!idle.isEmpty() && end - next > (decoding.isEmpty() ? leftToStream : shortest)) {
+                long size = Math.clamp((end - next) / lanes, shortest, Math.max(longest, 2 * reread));
+                size = end - next - size < shortest ? end - next : size;
                 decoding.add(decode(scout, idle.remove(), next, next + size));
                 next += size;
+                longest = Math.min(longest * 3 / 2, GROWTH * stretchBytes);
             }
             if (decoding.isEmpty()) {
                 return;
@@ -107,27 +97,32 @@ final class CatchUp implements AutoCloseable {
             reread = stretch.reread();
             if (advancing.isDone()) {
                 Tasks.await(advancing);
-                advancing = threads.submit(() -> Slot.advance(links.getLast(), confirmed.getAsLong()));
+                advancing = threads.submit(() -> {
+                    advance(advancer, scout, confirmed.getAsLong());
+                    return advancer;
+                });
             }
         }
     }
 
-    private static Lane open(Link link) {
-        // The result waits on the server for its turn, in memory as far as it fits.
-        link.run("SET work_mem = '64MB'");
-        var lane = new Lane(link, link.one("SELECT '@mirror@_' || pg_backend_pid()", row -> row.getString(1)));
-        lane.copy(link.named("@mirror@"));
-        return lane;
+    /** Moves the mirror's own slot, as {@link TemporarySlot#skipTo} does, through the scout's replication connection. */
+    private void advance(Link link, TemporarySlot scout, long place) throws InterruptedException {
+        if (Slot.find(link).filter(slot -> slot.confirmed() < place).isPresent()) {
+            Tasks.await(scouting.submit(() -> LiveStream.confirmUnread(scout.link(), "@mirror@", place)));
+            Slot.advance(link, "@mirror@", place);
+        }
+    }
+
+    private Link track(Link link) {
+        opened.add(link);
+        return link;
     }
 
     /** Must be called for the stretches in their order. */
-    private Future<Decoded> decode(Lane scout, Lane lane, long from, long to) {
+    private Future<Decoded> decode(TemporarySlot scout, TemporarySlot lane, long from, long to) {
         Future<Long> placed = scouting.submit(() -> {
             scout.skipTo(from);
-            lane.link().update("SELECT pg_drop_replication_slot(?::name)", lane.slot());
-            lane.copy(scout.slot());
-            return lane.link()
-                    .number("SELECT restart_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = ?", lane.slot());
+            return lane.moveTo(scout);
         });
         // A failure shows when the next stretch asks for the same.
         var _ = scouting.submit(() -> scout.skipTo(to));
@@ -137,7 +132,7 @@ final class CatchUp implements AutoCloseable {
                     COPY (SELECT data FROM pg_logical_slot_peek_binary_changes('%s', '%s', NULL,
                       'proto_version', '1', 'publication_names', '@mirror@', 'messages', 'true', 'binary', '%s')) TO STDOUT (FORMAT binary)
                     """.formatted(
-                            lane.slot(), LogSequenceNumber.valueOf(to).asString(), binary)));
+                            lane.name(), LogSequenceNumber.valueOf(to).asString(), binary)));
             byte[] first = requireNonNull(rows.readFromCopy());
             return new Decoded(lane, rows, Arrays.copyOfRange(first, COPY_HEADER_BYTES, first.length), from - restart);
         });
@@ -155,6 +150,6 @@ final class CatchUp implements AutoCloseable {
     public void close() {
         threads.shutdownNow();
         scouting.shutdownNow();
-        links.forEach(Link::cancelAndClose);
+        opened.forEach(Link::cancelAndClose);
     }
 }

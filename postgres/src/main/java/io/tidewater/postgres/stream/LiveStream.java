@@ -1,6 +1,7 @@
 package io.tidewater.postgres.stream;
 
 import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -28,11 +29,27 @@ final class LiveStream {
         replication.run("""
                 SELECT set_config(name, least(setting::int, 8192)::text, false) FROM pg_settings
                 WHERE name = 'logical_decoding_work_mem'""");
-        this.copy = replication
+        this.copy = start(replication, "@mirror@", from, binary, streaming);
+    }
+
+    /** Confirms a place in a slot that nobody reads, and that is not past it. Unlike an advance, this reads no log. */
+    static void confirmUnread(Link replication, String slot, long place) {
+        try {
+            CopyDual copy = start(replication, slot, place, false, false);
+            confirm(copy, place);
+            copy.endCopy();
+        } catch (SQLException e) {
+            throw new DatabaseException(e);
+        }
+    }
+
+    private static CopyDual start(Link replication, String slot, long from, boolean binary, boolean streaming)
+            throws SQLException {
+        return replication
                 .copies()
                 .copyDual(replication.named(
-                        "START_REPLICATION SLOT @mirror@ LOGICAL %s (proto_version '2', publication_names '@mirror@', messages 'true', binary '%s', streaming '%s')"
-                                .formatted(LogSequenceNumber.valueOf(from).asString(), binary, streaming)));
+                        "START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', publication_names '@mirror@', messages 'true', binary '%s', streaming '%s')"
+                                .formatted(slot, LogSequenceNumber.valueOf(from).asString(), binary, streaming)));
     }
 
     /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
@@ -67,7 +84,10 @@ final class LiveStream {
 
     private void sendFeedback() throws SQLException {
         feedbackNanos = System.nanoTime();
-        long place = confirmed.getAsLong();
+        confirm(copy, confirmed.getAsLong());
+    }
+
+    private static void confirm(CopyDual copy, long place) throws SQLException {
         // Written, flushed and applied, then no clock and no request for a reply.
         ByteBuffer status = ByteBuffer.allocate(34)
                 .put((byte) 'r')

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.stream;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Settings;
@@ -10,6 +11,7 @@ import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.Slot;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,15 +37,23 @@ public final class SlotReader implements AutoCloseable {
     /** A catch-up wastes what was streamed, and reads it only after its commit. The backlog must be this many times as large. */
     private static final int STREAMED_WORTH = 10;
 
+    /** A catch-up fails when the database lacks connections or disk, which is also when a backlog grows. */
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(2);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
+
     private final Links links;
     private final boolean binary;
     private final long catchUpBytes;
     private final MessageQueue queue;
     private final AtomicLong confirmed = new AtomicLong();
     private final LongAdder catchUps = new LongAdder();
+    private final LongAdder failedCatchUps = new LongAdder();
     private final Thread receiver =
             Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
-    private long maxLanes;
+    private final long maxLanes;
+    private Duration pauseAfterFailure = FIRST_PAUSE;
+    private long noCatchUpBeforeNanos = System.nanoTime();
     private volatile long streamAfter;
 
     /** Brings the commits that start at or after {@code from}. */
@@ -76,6 +86,10 @@ public final class SlotReader implements AutoCloseable {
     /** How often it has had to catch up. Any thread may ask. */
     public long catchUps() {
         return catchUps.sum();
+    }
+
+    public long failedCatchUps() {
+        return failedCatchUps.sum();
     }
 
     private void receive() {
@@ -139,6 +153,7 @@ public final class SlotReader implements AutoCloseable {
         // A large transaction wrote most of its log before the last commit, so only its messages show its size.
         long unread = Math.max(backlog, queue.openMessages() * LOG_BYTES_PER_MESSAGE);
         return unread > catchUpBytes + STREAMED_WORTH * queue.streamedLead()
+                && System.nanoTime() - noCatchUpBeforeNanos >= 0
                 && lanes(control) > 0
                 && (unread > backlog
                         || Slot.find(control)
@@ -148,22 +163,23 @@ public final class SlotReader implements AutoCloseable {
 
     /** One slot is for the scout, and one stays free for {@code verify}. */
     private int lanes(Link control) {
-        return (int)
-                Math.min(
-                        maxLanes,
-                        control.number(
-                                "SELECT current_setting('max_replication_slots')::int - count(*) - 2 FROM pg_replication_slots"));
+        return (int) Math.min(maxLanes, Slot.free(control) - 2);
     }
 
     private void catchUp(Link control) throws SQLException, InterruptedException {
         catchUps.increment();
         Slot.findUnused(control);
-        try (var backlog = new CatchUp(control, binary, catchUpBytes)) {
-            backlog.readInto(queue, Math.max(1, lanes(control)), links::connect, confirmed::get);
+        try (var backlog = new CatchUp(links, control, binary, catchUpBytes)) {
+            backlog.readInto(queue, Math.max(1, lanes(control)), confirmed::get);
+            pauseAfterFailure = FIRST_PAUSE;
         } catch (DatabaseException e) {
-
-            maxLanes = 0;
-            LOG.warn("Reading the backlog in bulk failed, so it is streamed instead. {}", e.getMessage());
+            failedCatchUps.increment();
+            LOG.warn(
+                    "Reading the backlog in bulk failed, so it is streamed for {} s. {}",
+                    pauseAfterFailure.toSeconds(),
+                    e.getMessage());
+            noCatchUpBeforeNanos = System.nanoTime() + pauseAfterFailure.toNanos();
+            pauseAfterFailure = Comparators.min(pauseAfterFailure.multipliedBy(2), LONGEST_PAUSE);
         }
     }
 
