@@ -23,4 +23,4 @@ trap clean_up EXIT
 [ "$(id -u)" != 0 ] || chown nobody "$dir"
 as_owner "$programs/initdb" -D "$dir/postgres" -U postgres -A trust -E UTF8 --locale=C --no-sync >/dev/null
 as_owner "$programs/pg_ctl" start -s -w -D "$dir/postgres" -l "$dir/postgres.log" -o "-p $port -k '' -h 127.0.0.1 \
-  -c wal_level=logical -c fsync=off -c shared_buffers=2GB -c max_wal_size=3GB -c max_connections=400"
+  -c wal_level=logical -c fsync=off -c shared_buffers=2GB -c max_wal_size=3GB -c max_connections=1600"

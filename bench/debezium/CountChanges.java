@@ -27,16 +27,21 @@ final class CountChanges {
                 "database.dbname", "postgres",
                 "slot.name", arguments[1],
                 "publication.name", arguments[2]));
-        // Tuned for throughput: large batches, no snapshot, no tombstones, and no conversion to JSON.
+        // Tuned for throughput: no snapshot, tombstones, statistics or headers, and no conversion to JSON.
         settings.putAll(Map.of(
                 "plugin.name", "pgoutput",
                 "publication.autocreate.mode", "disabled",
                 "schema.include.list", "public",
                 "snapshot.mode", "no_data",
-                "max.batch.size", "16384",
-                "max.queue.size", "131072",
-                "poll.interval.ms", "5",
-                "tombstones.on.delete", "false"));
+                "tombstones.on.delete", "false",
+                "statistics.metrics.enabled", "false",
+                "extended.headers.enabled", "false"));
+        // Without a dispatch interval, the engine's polling thread spins on the lock that the source thread needs.
+        settings.putAll(Map.of(
+                "max.batch.size", "8192",
+                "max.queue.size", "65536",
+                "poll.interval.ms", "20",
+                "poll.dispatch.interval.ms", "20"));
         DebeziumEngine.create(Connect.class).using(settings).notifying(this::count).build().run();
     }
 
