@@ -71,5 +71,51 @@ Then `dad9933`, on another such machine, with one run of each variant. It was no
 
 The rate meets its target, and no variant is under three quarters of it. UUID keys fall just short of four times the peak, 2.45M rows/s. The tables are small here, so every key is cached.
 
-**The CPU target is not safely met.** It was 2.2 to 3.1 CPU-s on the shared machine, and either side of 4 on these. The work for each row is as it was: most of it is encoding, once in capture and once in apply.
-The figure counts the source's whole process, in which RocksDB was still compacting the traffic before (4 of 45 CPU-s in one run). Copying row groups of inserts into merged files without decoding them is the next thing to try.
+The CPU target was not safely met: 2.2 to 3.1 CPU-s on the shared machine, and either side of 4 on these.
+
+## Less work for each row
+
+A profile put 40% of the source's process in capture's encoding, and 55% of apply's in merging. Both copied every value several times, and [now copy it once](parquet-codecs.md#one-copy-of-each-value).
+Alternately again, one run of each, all passing `verify`. The newer commit also has that day's changes to other modules.
+
+| traffic | million rows/s: `5293832` | `87246bc` | CPU-s for each million: `5293832` | `87246bc` |
+|---|---|---|---|---|
+| Kestrel's | 2.63 | 2.74 | 3.77 | 3.41 |
+| `--variant uuid_keys` | 2.24 | 2.69 | 4.79 | **4.03** |
+| `--variant amendments` | 2.45 | 2.85 | 4.50 | 3.88 |
+| `--tables 1000` | 2.81 | 3.05 | 3.80 | 3.32 |
+
+Every pair improved, but by less than the 30% of one thread alone, and runs of one commit differ by about 10%. **UUID keys still miss the CPU target, and amendments barely meet it.** We had aimed at 4M rows/s and 2.5 CPU-s.
+
+Where the time goes, from runs of `192b471` with timestamps and each thread's CPU time, for Kestrel's traffic and then UUID keys:
+
+| | CPU-s for 20M rows |
+|---|---|
+| Capture's encoders | 17, 20 |
+| Apply's merges and lookups | 19, 19 to 23 |
+| The source's collector | 4 to 5, 4 to 7 |
+| Loading and decompressing the log, and the reading thread | 6, 6.5 |
+| RocksDB, still compacting the traffic before | 3.5, 8 |
+| Apply's compiler threads, those that lasted to the end | 3, 3 |
+| Not counted: three store nodes that have just started, and the query nodes | 62 to 69, 68 |
+
+So most of the 32 virtual cores are busy, and a row then takes over twice the CPU time that it does on one thread of the shared machine.
+Of 7 s, 0.5 to 1 pass until the store takes an upload, about 4 in reading the log, and 1.5 to 2 after the last batch. Uploads and appends never held the reader up once the store was back. It ran for 2.3 of its 4 s,
+and a wall-clock profile on nine cores found it stopped by the source's collector for about a third of its time. Capture now allocates half as much and reuses its pages, yet the last batch still comes after 5 to 6 s.
+
+| tried on that commit, one or two runs each | result |
+|---|---|
+| Entries of up to 4M rows, served as soon as their largest batch would be | 2.87 against 2.90M rows/s. Entries hardly ever reached the old bound. |
+| A young generation of 256 MB for apply | The same CPU time, and the process grew by 5.2 GB during the drain, not 1.7. |
+
+Two designs were reasoned about and not built.
+
+- **Copying row groups of inserts without decoding them** would spare about half of the merging for Kestrel's traffic. It spares nothing with random keys or with amendments, which are the two that are short.
+- **Adopting capture's files as they are** would take merging out of the timed window, but not away. Their inserts would then be merged twice, for the table and for the feed, and no longer share their bytes.
+
+A machine's first run is slower: touching new memory cost apply 10 CPU-s in the kernel, and 1.5 in the runs after. The pairs above ran after 60 GB had been touched once.
+
+## Rounds that fail
+
+A review of the rounds that merge side by side found no way to lose or repeat a change, and `ApplyTest` now fails such rounds at random over files of many row groups. It found two lesser faults.
+A round that kept failing, on a damaged batch for instance, held back the finished rounds before it. And failed rounds gave their share of memory to new ones, and were then all started again.

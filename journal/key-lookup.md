@@ -37,6 +37,26 @@ So only runs of files that are too large to merge again (512 MB with the default
 A lookup first tries the files without a key run. A key has at most one live row, so only the keys that are still missing go on to the key runs, largest first.
 Without that rule the recent 90% of keys would each cost a page in every run. A key run holds every row that was live when it was written, so deletes and compactions never make it wrong, and it needs no ordering against them.
 
+## Updates of any age in a large table
+
+With [a billion rows](billion-rows.md), the first round of scattered updates took 30 s. `SpreadBenchmark` in apply's tests repeats that with real numbers of small files, in a store with S3's delays.
+Each round amends 22,500 orders of any age, which is ten seconds of Kestrel's peak. Single runs on a shared machine, from a new committer.
+
+| files | reads in rounds 1, 2 and 3 | seconds, at `b97b977` | at `e6cf082` |
+|---|---|---|---|
+| 400 | 805, 2, 2 | 1.2, 0.2, 0.1 | 0.6, 0.1, 0.1 |
+| 40,000 (2 TB) | 34,000, 20,000, 11,000 | 24.6, 13.9, 8.3 | 6.9, 4.4, 2.5 |
+| 400,000 (20 TB) | 44,000, 41,000, 39,000 | 30.9, 29.0, 27.2 | 9.2, 8.1, 7.7 |
+
+All of it was waiting for 48 reads at a time. Now 180 are under way for each table, and each is matched as it arrives. A lookup also held the index of every file that it touched, about 130 KB for a full one, which at 2 TB would have been gigabytes.
+It now keeps only the row groups that it will read.
+
+**A round does grow with the table, up to a ceiling:** two reads for each old key, one for its file's index and one for its row group. A table of full-sized files is at that ceiling from about 2 TB, since its keys and indexes outgrow the cache,
+so the last row of the table describes it best. Its larger reads cost more CPU than these, and it takes its files about a thousand at a time; with 2,048 at a time the last row was 11 s.
+So Kestrel's 9% at its peak is about as much as apply can do at 2 TB, and its three tables would ask more of S3 than the 5,500 reads a second promised for a prefix. Doing better needs deletes by key that readers resolve, which is not built.
+
+Memory does not grow. The 8.7 GB seen with random keys matches the default heap of 8 GB, which the collector fills. With a heap of 512 MB, `DrainBenchmark` applied 120M rows with UUID keys at 2.9M rows/s.
+
 ## What failed
 
 Each segment of a round first did its own lookup. With a cache too small for the table, a backlog read the same row groups once for each segment. The simulation found it as target tables that were slow to catch up.

@@ -34,6 +34,24 @@ The reader's interface does, and so does having no native engine inside the sour
 - Dictionaries save time as well as bytes, since less is left to compress. Building one stops when 900 of the first 1,024 values differ.
 - Groups of 16,384 rows cost 4% more bytes than groups of 131,072, and a lookup by key decodes an eighth as much.
 
+## One copy of each value
+
+A merge sliced, joined, reordered, split and joined its blocks again before the writer hashed their strings. Capture built whole columns and then a sorted copy.
+Now the writer has a buffer for each column, which builds its dictionary as values arrive. A merge sorts only keys, and hands over which row of which block comes next.
+Capture reads only the keys before it sorts, and then decodes each row straight into the buffers. A column of numbers is encoded both ways only when the last winner does an eighth worse, or after 16 groups.
+
+Five batches of 230,000 rows shaped like Kestrel's line items, on one thread of the shared machine, best of nine. Each cell has `5293832` and then `87246bc`.
+
+| rows | capture, ns a row | merge, ns a row | bytes allocated a row, both | bytes a row, merged |
+|---|---|---|---|---|
+| Ascending keys, 65% inserts | 346, 250 | 276, 193 | 2,061, 1,052 | 14.287, 14.295 |
+| UUID keys | 442, 285 | 346, 231 | 2,378, 1,210 | 15.190, 15.190 |
+| 90% updates | 373, 263 | 333, 227 | 2,245, 1,185 | 14.410, 14.407 |
+| UUID keys, one row to a commit | 533, 445 | 407, 389 | 2,754, 1,602 | 35.600, 35.607 |
+
+We expected more from the copies. Removing them (`192b471`) left the files the same to the byte and gained only a tenth, and made capture slower on the last case, by a quarter to a half:
+it waited for one cache miss after another. It now gathers 512 rows' places in short loops first. What remains is spread thin, with hashing strings the largest part at a fifth.
+
 ## An index beside the footer
 
 The standard footer has no checksum, so a flipped bit in its bounds would skip rows without a sign. It cannot bound a composite key. Its bounds on doubles must be

@@ -57,7 +57,24 @@ What is left grows with the logarithm. A term's first round looks at every file,
 A query node merged every file's statistics again for the first selective query after each version. Its tree's nodes now end at files chosen by hash, so that they outlast versions with their statistics.
 That query's pruning took 0.4 ms at 13,000 files and 13 ms at 130,000, and now takes 0.06 and 0.1 ms.
 
-**The miss:** a node's start (1.7 s at 2 TB and at 20 TB, with no store delay) and its heap still grow with the number of files, and a checkpoint with them. So does a query node's background work on each version; building the tree alone takes 28 ms for 130,000 files.
+## A node's start
+
+The starts above had no store delay, and came soon after a checkpoint. Checkpoints were spaced by their size, so a large state could be followed by thousands of entries, which were fetched in slowly widening waves.
+Now they are fetched 256 at a time, and a checkpoint comes after 1,024 at most. For an idle mirror of 20 TB that is 330 MB every 17 minutes.
+
+Loading the state at the worst moment, with S3's delay for each request but none for its bytes. Single runs on a shared machine, with 360,000 feed files in all but the first.
+
+| tables | target files | at `b97b977` | at `e6cf082` | all duties of a round, without delays |
+|---|---|---|---|---|
+| 60 | 400 | 1.1 s | 0.4 s | 16 ms |
+| 60 | 40,000 (2 TB) | 15.1 s | 2.3 s | 20 ms |
+| 60 | 400,000 (20 TB) | 25.8 s | 2.6 s | 24 ms |
+| 1,000 | 400,000 | 26.5 s | 3.3 s | 321 ms |
+
+These rounds change only recent rows. [Updates of any age](key-lookup.md#updates-of-any-age-in-a-large-table) cost far more.
+`ApplyTest` runs a week of rounds, 60,480 batches, and checks that a start then makes about as many requests as in the first hours. Capture holds no state of the tables, so a batch cannot depend on their size.
+
+**The miss:** a node's start and its heap still grow with the number of files, and a checkpoint with them. So does a query node's background work on each version; building the tree alone takes 28 ms for 130,000 files.
 The log's own age costs nothing, since entries behind the checkpoint are deleted, and the feed's files stop growing at `changes.retention`. To make start-up flat, old files would have to move into pages that a reader loads only when a query's bounds reach them.
 Then folding an entry could need the store, and the counts of uses could not be kept by every reader. That is not built.
 
