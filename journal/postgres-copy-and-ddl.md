@@ -84,3 +84,15 @@ A 200 without a whole listing passed for its end. Keys out of order passed. And 
 - An inheritance parent was mirrored with its own rows only, so queries of it silently differed. It is now left out, with a warning. Uniting it with its children would be better, but they may have more columns and repeat its keys.
 - Adding a table locks the publication until the commit, so one long transaction that created a table blocked every other `CREATE TABLE`. The second now gives up after 0.3 s, and its table arrives by a copy.
 - A detached partition, or a child table, brought its parent's excluded columns into the bucket under its own name.
+
+## Found by comparing unusual databases with their mirrors
+
+| finding | fix |
+|---|---|
+| DDL under an old snapshot described the table as that snapshot saw it, and undid the columns that others had added or renamed since. | The trigger looks for replaced or unseen catalog rows, and then asks for a copy. Capture also describes the table afresh after any such DDL. A row lock for each table would be exact, but would make unrelated DDL wait. |
+| A typed table missed `ALTER TYPE … CASCADE`. | Typed tables are announced with it. |
+| A primary key `ON ONLY` a partitioned table merged rows that were still allowed to repeat. | A key counts once its index is valid. |
+| A table made by `EXPLAIN ANALYZE CREATE TABLE AS` was missed until a restart. | Capture looks for unpublished tables every ten ticks. |
+| `aclitem[]`, which PostgreSQL cannot send in binary, stopped the stream for good. | That error switches it to text. |
+| Text without a form in UTF-8 stopped the stream for good, even once corrected. | The log counts as lost. The new copy names the table and waits. |
+| `quote_all_identifiers` changed stored names. | It is turned off wherever we print. |

@@ -104,6 +104,32 @@ apply's last rounds 4.5 s. In between, rows reached the metalog at 800,000 a sec
 
 The first run stalled for 6 s on 60 `CREATE TABLE`s, because each commit waited for the catalog to be stored. It is now stored only when an entry names it.
 
+### One pass of the scout
+
+On 17.1M rows in 8.7 GB of log, capture's threads were mostly idle, and PostgreSQL used 56 s of CPU. For each GB, a peek took 2.5 s and a pass of `pg_replication_slot_advance` 0.53 s. The scout made
+two passes, each from a restart point about one stretch back, so it was the bottleneck. Its first pass served only to confirm a place. A replication connection can confirm one without reading anything, so
+the scout and the mirror's own slot now do that, and stretches grow to 512 MB.
+
+| backlog, in seconds to the target tables | before (5293832) | after |
+|---|---|---|
+| 17.1M rows, 18, on 12 shared cores | 25.4, with a profiler on | 15.5 with the scout's change alone, and 15.8 |
+| 16.0M rows, 15, restart points 15 s apart, alternately | 63.9 while the disk was full, and 19.1 | 16.9 and 15.8 |
+| 5.3M to 6.2M rows, 18, alternately on a quiet but slower machine, in thousand rows/s | 394, 370, 374 | 405, 351, 384 |
+
+So there is no gain on the small backlog, and PostgreSQL's CPU stayed near 5 s for each million rows there and 2.8 s on 15. That run offered 25,000 commits/s in order to test the peak, but PostgreSQL took only
+about 8,000 from its 1,250 writers. The mirror that followed them was staler at the median than before (3.6 to 3.8 s against 3.0 to 3.2) and no worse at p99. Most of the miss that we had recorded came from the
+backlog's size: the old code also passes 600,000 rows/s on the large ones.
+
+Following 319,000 rows/s on 15 showed two more faults. One refused connection turned catching up off until a restart. And with restart points 15 s apart, p99 staleness was 19.4 s. Creating a slot writes such a
+point on any version, and doing so each second brought it to 4.7 s. Doing it only while catching up did not help, since the switch itself waited on the old restart point.
+
+### Debezium's settings
+
+Its rate follows the machine far more than its settings: 110,000 to 137,000 rows/s on one, and 67,000 on the other, where the earlier settings gave 48,000 to 57,000 on another day. Its one source thread is busy
+building records and converting timestamps. With `poll.dispatch.interval.ms` at its default of 0, the engine's polling thread used as much CPU again. Setting 20 ms, with statistics and headers off and a heap touched
+in advance, gave 127,000 against 109,000 in single runs side by side. Larger batches, paced sockets, decimals as doubles and one processing thread gained nothing beyond the noise. We did not run it without
+`REPLICA IDENTITY FULL`, which Tidewater's own reading also pays for.
+
 ## Large transactions
 
 At first they were read only after their commit, moving to the faster reader halfway. Later commits waited all that time. Now PostgreSQL streams them while they are open. Other commits' worst staleness around 5M rows, by `scripts/bench-postgres-giant`:
