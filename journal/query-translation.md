@@ -102,7 +102,7 @@ A new schema was mirrored from PostgreSQL 15 by a running cluster, with tables o
 | what was asked | result |
 |---|---|
 | 3,821 answers of prepared statements, between 213 rounds of random writes, `TRUNCATE`, key changes, type changes, renames, new enum labels and changes of time zone; in `live`, `applied` and `REPEATABLE READ` blocks | All the same. They were aimed at filters left to scans, top-N, semi-joins, reused answers and dictionaries. |
-| 194 statements of analysts, aimed at gaps | No other rows, but about 80 refusals. Six kinds are now answered (see the manual). |
+| 194 statements of analysts, aimed at gaps | No other rows, but about 80 refusals. 14 of those are now answered. |
 | 65 queries that lean on order or on volatile functions, and 30,000 generated regular expressions | The kinds below. After the fixes, 27,000 expressions gave no other answer. |
 | 74 variants of a CSV file through `COPY`, and 25 of the cluster's file, as people and spreadsheets save them | No silent misread. Every CSV file was read or refused as by PostgreSQL, but for a NaN in a `numeric(p,s)` and the code of 8 errors. |
 

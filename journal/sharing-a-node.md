@@ -26,6 +26,19 @@ S3-like latency and no writes. One also had 20 runaway joins, distinct counts an
 
 With a 400 MB heap, 32 MB caches and 200 MB of query memory, a node sorted and sent 5.4M rows (636 MB of text) in 602 MB of resident memory.
 
+## Idle cores
+
+The heavy lane had a quarter of the cores however idle the machine was: one thread on 7 cores, and two on 8. Spare threads now join its pool, up to seven eighths of the cores.
+
+| way to make them yield | verdict |
+|---|---|
+| A low priority | Not built. They call into Java, so a starved one would hold up every safepoint. |
+| The machine's load | Not built. It does not see which cores the process may use. |
+| Rest after waiting for a core, by the kernel's count | Beside two runaway joins on 7 cores, the p99 of small aggregates was 23 and 25 ms, against 10 ms without spare threads. |
+| **That, and none at all from 20 quick answers a second on** | 10 and 9 ms. A node that is busy with dashboards runs heavy queries as before. |
+
+DuckDB's call for one task runs it to the end of its pipeline, so a thread could not be called back. The call that serves until it is told to stop runs tasks in slices.
+
 ## What DuckDB's limits missed
 
 - **`max_temp_directory_size` is ignored among the start-up options.** Our test of it passed, but took 47 s: its query was endless,

@@ -47,6 +47,7 @@ public final class QueryEngine implements AutoCloseable {
     private final Admission admission;
     private final SpareThreads spareThreads;
     private final ResultCache results;
+    private final LongAdder quickAnswers = new LongAdder();
     private final LongAdder heavyRuns = new LongAdder();
 
     public QueryEngine(EngineLimits limits) {
@@ -54,7 +55,8 @@ public final class QueryEngine implements AutoCloseable {
         quick = Lane.quick(limits);
         heavy = Lane.heavy(limits);
         admission = new Admission(limits);
-        spareThreads = new SpareThreads(limits.spareThreads(), heavy::newShift, admission::isHeavyLaneIdle);
+        spareThreads =
+                new SpareThreads(limits.spareThreads(), heavy::newShift, admission::isHeavyLaneIdle, quickAnswers::sum);
         results = new ResultCache(limits.resultCacheBytes());
     }
 
@@ -104,6 +106,7 @@ public final class QueryEngine implements AutoCloseable {
     private Outcome compute(Job job, Supplier<List<ScanSource>> sources, RunningQuery query) {
         Outcome outcome = admission.trial(Stage.QUICK, query, () -> tryQuickly(job, sources.get(), query));
         if (outcome != null) {
+            quickAnswers.increment();
             return outcome;
         }
         heavyRuns.increment();

@@ -16,13 +16,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lends heavy queries the cores that nothing else wants. A thread that has had to wait for a core is in someone's way,
- * be that a dashboard or another process, so it rests for a while.
+ * Lends heavy queries the cores that nothing else wants. They stay away while the node serves dashboards, whose bursts
+ * need free cores. A thread that has had to wait for a core is in the way of some other work, so it rests for a while.
  */
 final class SpareThreads implements AutoCloseable {
     private static final Path THIS_THREAD = Path.of("/proc/thread-self");
@@ -30,6 +31,9 @@ final class SpareThreads implements AutoCloseable {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(40);
     private static final Duration TOLERATED_WAIT = WATCH_INTERVAL.dividedBy(5);
     private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+    /** From this many quick answers a second on, the node counts as serving dashboards. */
+    private static final int DASHBOARD_RATE = 20;
 
     private static final ThreadFactory THREADS = Thread.ofPlatform()
             .name("spare-", 0)
@@ -41,6 +45,8 @@ final class SpareThreads implements AutoCloseable {
     private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("spare-watchdog").daemon().factory());
     private volatile boolean closed;
+    private volatile double quickRate;
+    private long lastQuickAnswers;
 
     /** Whether the system says how long a thread has waited for a core. */
     static boolean arePossible() {
@@ -48,12 +54,15 @@ final class SpareThreads implements AutoCloseable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until this closes.
-    SpareThreads(int count, Supplier<Shift> shifts, BooleanSupplier isLaneIdle) {
+    SpareThreads(int count, Supplier<Shift> shifts, BooleanSupplier isLaneIdle, LongSupplier quickAnswers) {
         workers = Stream.generate(() -> new Worker(shifts)).limit(count).toList();
         workers.forEach(worker -> worker.thread.start());
         watchdog.scheduleWithFixedDelay(
                 () -> {
-                    if (!isLaneIdle.getAsBoolean()) {
+                    noteQuickAnswers(quickAnswers.getAsLong());
+                    if (servesDashboards()) {
+                        workers.forEach(Worker::endShift);
+                    } else if (!isLaneIdle.getAsBoolean()) {
                         workers.forEach(Worker::restIfInTheWay);
                     }
                 },
@@ -74,6 +83,18 @@ final class SpareThreads implements AutoCloseable {
         }
     }
 
+    /** Keeps a mean over about the last second. */
+    private void noteQuickAnswers(long total) {
+        double kept = 1 - WATCH_INTERVAL.toMillis() / 1000.0;
+        double rate = quickRate * kept + (double) (total - lastQuickAnswers);
+        quickRate = rate;
+        lastQuickAnswers = total;
+    }
+
+    private boolean servesDashboards() {
+        return quickRate >= DASHBOARD_RATE;
+    }
+
     private final class Worker {
         private final Thread thread;
         private volatile @Nullable Shift shift;
@@ -91,10 +112,12 @@ final class SpareThreads implements AutoCloseable {
                 throw new UncheckedIOException(e);
             }
             while (!closed) {
-                Shift current = shifts.get();
-                shift = current;
-                current.work();
-                shift = null;
+                if (!servesDashboards()) {
+                    Shift current = shifts.get();
+                    shift = current;
+                    current.work();
+                    shift = null;
+                }
                 // At random, so that the threads come back one at a time.
                 long longest = LONGEST_REST.toNanos();
                 LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(longest / 4, longest));
@@ -123,7 +146,7 @@ final class SpareThreads implements AutoCloseable {
             LockSupport.unpark(thread);
         }
 
-        private void endShift() {
+        void endShift() {
             Shift current = shift;
             if (current != null) {
                 current.end();
