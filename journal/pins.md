@@ -25,8 +25,8 @@ A pin is a hazard pointer. The reader stores it and then reads the floor; cleanu
 Nobody can tell a dead reader from a paused one, so a pin can never expire. Our first plan gave each process its own, and every crash would have kept 256 entries for ever.
 A pin now belongs to the node's name, and the next process's first pin ends it. What stays is bounded by the names that were ever used.
 
-That assumes that no two running nodes share a name, as Raft does. A node that has confirmed nothing for 5 s reads the floor in any case, so even a twin, or a cleaner of 0.1.0 that ignores pins,
-does harm only together with a pause of longer than the retention that the node's clock misses.
+That assumes that no two running nodes share a name, as Raft does. A node whose last proof of the head was asked for over 5 s ago reads the floor in any case, so even a twin, or a cleaner of 0.1.0 that ignores pins,
+does harm only together with a pause of longer than the retention that both of the node's clocks miss. At first those 5 s counted from the reply, [which was wrong](final-check.md#what-failed).
 
 ## Figures
 

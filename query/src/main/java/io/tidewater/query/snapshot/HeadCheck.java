@@ -46,7 +46,10 @@ final class HeadCheck {
     private static final long MAX_ENTRY_GAP_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
-    /** After so long a silence the floor is read in any case, lest a second node was started under this one's name. */
+    /**
+     * So long after it was last shown to be at the head, a node reads the floor in any case. A second node may have been
+     * started under its name, or cleanup may be of a release that knows no pins.
+     */
     private static final Duration MAX_SILENCE_FOR_PIN = Duration.ofSeconds(5);
 
     /**
@@ -54,9 +57,10 @@ final class HeadCheck {
      *
      * @param learntAt the event after which the floor must be read
      * @param lowestSlot the floor must not be above this
+     * @param asked before the request was sent that found the head
      * @param pinned whether the floor does not matter
      */
-    record Finding(long learntAt, long lowestSlot, boolean pinned) {}
+    record Finding(long learntAt, long lowestSlot, Moment asked, boolean pinned) {}
 
     /** How one caller waits. */
     record Patience(Duration interval, Duration limit, Cancellation cancellation) {}
@@ -81,6 +85,8 @@ final class HeadCheck {
             super(message, cause);
         }
     }
+
+    private record Absence(long sentAt, Moment asked) {}
 
     private record Waiter(long since, Duration interval, BooleanSupplier done, CompletableFuture<Void> wake) {
         /** Whether this one waits as long as the other and sends as often, so that the other need not watch the time. */
@@ -114,7 +120,7 @@ final class HeadCheck {
     private final NavigableMap<Long, Entry> early = new TreeMap<>();
 
     /** For slots beyond the next, when the latest request that found them absent was sent. */
-    private final NavigableMap<Long, Long> absentAhead = new TreeMap<>();
+    private final NavigableMap<Long, Absence> absentAhead = new TreeMap<>();
 
     private long events;
     private @Nullable Entry head;
@@ -127,7 +133,10 @@ final class HeadCheck {
     /** Everyone who arrived before this event has been located, by {@link #located}. */
     private long locatedBefore;
 
-    private Finding located = new Finding(0, 0, false);
+    private Finding located;
+
+    /** The latest finding that held. Its age counts from its request, since the reply may have waited out a pause. */
+    private @Nullable Finding proven;
 
     /** The floor has been read after everything learnt before this event. */
     private long floorReadFrom;
@@ -153,6 +162,7 @@ final class HeadCheck {
         confirmedSlot = headSlot();
         confirmedNanos = environment.nanoTime();
         headLearntNanos = confirmedNanos;
+        located = new Finding(0, 0, Moment.now(environment), false);
     }
 
     /** Returns once the follower has every entry that existed when this call began, or the trail is lost. */
@@ -172,9 +182,11 @@ final class HeadCheck {
         Finding widened;
         List<Runnable> requests = List.of();
         synchronized (this) {
-            widened = new Finding(Math.max(finding.learntAt, headLearntAt), finding.lowestSlot, isPinned(finding));
+            widened = new Finding(
+                    Math.max(finding.learntAt, headLearntAt), finding.lowestSlot, finding.asked, isPinned(finding));
             if (widened.pinned) {
                 noteConfirmed(headSlot());
+                noteProven(widened);
             } else if (floors.lastSentAt < widened.learntAt
                     && floors.nanosUntilDue(environment.nanoTime(), patience.interval.dividedBy(2)) <= 0) {
                 requests = floorRequest();
@@ -190,7 +202,11 @@ final class HeadCheck {
             await(floors, finding.learntAt, () -> floorReadFrom > finding.learntAt, this::floorRequest, patience);
         }
         synchronized (this) {
-            return lostBecause == null && (finding.pinned || floor <= finding.lowestSlot);
+            boolean holds = lostBecause == null && (finding.pinned || floor <= finding.lowestSlot);
+            if (holds) {
+                noteProven(finding);
+            }
+            return holds;
         }
     }
 
@@ -302,9 +318,16 @@ final class HeadCheck {
 
     private boolean isPinned(Finding finding) {
         return lostBecause == null
-                && sinceConfirmed().compareTo(MAX_SILENCE_FOR_PIN) < 0
+                && proven != null
+                && proven.asked.until(Moment.now(environment)).compareTo(MAX_SILENCE_FOR_PIN) < 0
                 && pin.filter(held -> held.covers(finding.lowestSlot, headSlot() + 1))
                         .isPresent();
+    }
+
+    private void noteProven(Finding finding) {
+        if (proven == null || finding.asked.nanos() - proven.asked.nanos() >= 0) {
+            proven = finding;
+        }
     }
 
     private void noteConfirmed(long slot) {
@@ -348,7 +371,7 @@ final class HeadCheck {
     private void notePeek(long slot, Optional<Entry> entry, long sentAt, Moment asked) {
         if (entry.isEmpty()) {
             follower.foundAbsent(slot, asked);
-            absentAhead.merge(slot, sentAt, Math::max);
+            absentAhead.merge(slot, new Absence(sentAt, asked), (old, now) -> now.sentAt > old.sentAt ? now : old);
         } else if (slot > headSlot()) {
             early.put(slot, entry.get());
         }
@@ -357,10 +380,11 @@ final class HeadCheck {
         }
         while (!absentAhead.isEmpty() && absentAhead.firstKey() <= headSlot() + 1) {
             var absence = absentAhead.pollFirstEntry();
-            if (absence.getValue() > locatedBefore) {
+            if (absence.getValue().sentAt > locatedBefore) {
                 foundInARow = 0;
-                locatedBefore = absence.getValue();
-                located = new Finding(++events, Math.min(absence.getKey(), confirmedSlot + 1), false);
+                locatedBefore = absence.getValue().sentAt;
+                located = new Finding(
+                        ++events, Math.min(absence.getKey(), confirmedSlot + 1), absence.getValue().asked, false);
             }
         }
     }

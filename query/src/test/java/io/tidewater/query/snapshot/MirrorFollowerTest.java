@@ -42,6 +42,7 @@ import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -181,6 +182,32 @@ class MirrorFollowerTest {
         environment.sleep(Duration.ofSeconds(6));
 
         assertThat(silent.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
+    }
+
+    @Test
+    void aReplyThatWaitedOutAPauseDoesNotRestoreTrustInAPin() {
+        MirrorFollower paused = pinned(8);
+        environment.sleep(Duration.ofSeconds(6));
+        var once = new AtomicBoolean();
+        store.follow(new FaultyStore.Script() {
+            @Override
+            public Fault before(Verb verb, String key) {
+                return Fault.NONE;
+            }
+
+            @Override
+            public void after(Verb verb, String key) {
+                if (key.startsWith("floors/metalog/") && !once.getAndSet(true)) {
+                    // As cleanup does if it is of a release that knows no pins.
+                    written.store.list("pins/", "", 10).forEach(pin -> written.store.delete(pin.key()));
+                    overtakeByCleanup();
+                    environment.sleep(RETENTION.dividedBy(3));
+                }
+            }
+        });
+        assertThat(paused.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isTrue();
+
+        assertThat(paused.begin(Database.LIVE, ReadOptions.DEFAULT).confirm()).isFalse();
     }
 
     @Test
