@@ -62,7 +62,7 @@ final class Injector {
                 processes.killAll();
                 yield killed(nodes, fault == Fault.KILL_ALL ? _ -> {} : volumes()::losePower);
             }
-            case PAUSE -> paused(nodes);
+            case PAUSE, LONG_PAUSE -> paused(nodes);
             case STORE_OUTAGE -> {
                 long bound = testbed.config().get(Settings.SOURCE_MAX_BACKLOG).orElseThrow();
                 yield new Harm(

@@ -113,8 +113,15 @@ public final class Nemesis {
     private static boolean leavesNodesDown(Fault fault) {
         return switch (fault) {
             case KILL, KILL_ALL, POWER_LOSS, POWER_LOSS_ALL, EMPTY_DISK, OLD_DISK, FORGETFUL_MAJORITY -> true;
-            case PAUSE, PARTITION, ONE_WAY_PARTITION, CLOCK_JUMP, SLOW_DISK, FULL_DISK, STORE_OUTAGE, POSTGRES_CRASH ->
-                false;
+            case PAUSE,
+                    LONG_PAUSE,
+                    PARTITION,
+                    ONE_WAY_PARTITION,
+                    CLOCK_JUMP,
+                    SLOW_DISK,
+                    FULL_DISK,
+                    STORE_OUTAGE,
+                    POSTGRES_CRASH -> false;
         };
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.chaos.fault;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
 import io.tidewater.chaos.client.Moment;
 import io.tidewater.chaos.history.Fault;
 import java.time.Duration;
@@ -21,8 +22,11 @@ import java.util.random.RandomGenerator;
 record Round(Moment moment, List<Strike> strikes) {
     private static final int MAX_STRIKES = 3;
     private static final int REPLICAS = 3;
+    /** A slot waits out one, the floor rises once in each, and the rest takes the head past a query node's pin. */
+    private static final int RETENTIONS_PER_LONG_PAUSE = 4;
+
     private static final Set<Fault> TAKE_ONE_NODE_OUT =
-            Set.of(Fault.KILL, Fault.PAUSE, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.OLD_DISK);
+            Set.of(Fault.KILL, Fault.PAUSE, Fault.LONG_PAUSE, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.OLD_DISK);
 
     /** @param delay from the round's beginning */
     record Strike(Fault fault, List<NodeSpec> nodes, Duration delay, Duration length, long seed) {}
@@ -40,8 +44,7 @@ record Round(Moment moment, List<Strike> strikes) {
                     fault,
                     victims(fault, menu.nodes(), config, leaders, random),
                     Duration.ofMillis(random.nextInt(strikes.isEmpty() ? 50 : 3000)),
-                    Duration.ofMillis(
-                            random.nextInt(10) == 0 ? random.nextInt(10_000, 30_000) : random.nextInt(500, 8000)),
+                    length(fault, config, random),
                     random.nextLong());
             if (isSurvivable(strike, strikes, config)) {
                 strikes.add(strike);
@@ -64,6 +67,14 @@ record Round(Moment moment, List<Strike> strikes) {
                     case APPLY -> true;
                     case CAPTURE -> false;
                 });
+    }
+
+    private static Duration length(Fault fault, ClusterConfig config, RandomGenerator random) {
+        Duration drawn =
+                Duration.ofMillis(random.nextInt(10) == 0 ? random.nextInt(10_000, 30_000) : random.nextInt(500, 8000));
+        return fault == Fault.LONG_PAUSE
+                ? drawn.plus(config.get(Settings.TABLES_RETENTION).multipliedBy(RETENTIONS_PER_LONG_PAUSE))
+                : drawn;
     }
 
     private static List<NodeSpec> victims(

@@ -8,6 +8,7 @@ import io.tidewater.chaos.history.Fault;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,10 +29,10 @@ public record Testbed(
     /** The shell commands that crash and start a real PostgreSQL. */
     public record Postgres(String crash, String start) {}
 
-    /** The wanted faults; or, if none is named, all that are possible here. */
+    /** The wanted faults; or, if none is named, the quick ones that are possible here. */
     public List<Fault> choose(List<Fault> wanted, PrintStream out) {
         List<Fault> chosen = new ArrayList<>();
-        for (Fault fault : wanted.isEmpty() ? List.of(Fault.values()) : wanted) {
+        for (Fault fault : wanted.isEmpty() ? EnumSet.complementOf(EnumSet.of(Fault.LONG_PAUSE)) : wanted) {
             Optional<String> need = lacks(fault).map(what -> "%s needs %s.".formatted(fault, what));
             if (need.isPresent() && !wanted.isEmpty()) {
                 throw new UserError("The fault " + need.get());
@@ -43,7 +44,7 @@ public record Testbed(
 
     private Optional<String> lacks(Fault fault) {
         return switch (fault) {
-            case KILL, PAUSE, KILL_ALL, EMPTY_DISK, OLD_DISK, FORGETFUL_MAJORITY -> Optional.empty();
+            case KILL, PAUSE, LONG_PAUSE, KILL_ALL, EMPTY_DISK, OLD_DISK, FORGETFUL_MAJORITY -> Optional.empty();
             case PARTITION, ONE_WAY_PARTITION -> unless(network.isPresent(), "--isolate");
             case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, FULL_DISK -> unless(volumes.isPresent(), "--isolate");
             case CLOCK_JUMP -> unless(clocks.isPresent(), "libfaketime");

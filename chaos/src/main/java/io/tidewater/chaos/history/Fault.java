@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Fault {
     KILL,
     PAUSE,
+    /** A node is paused until cleanup has deleted what it was about to read or write. It is slow, so only on request. */
+    LONG_PAUSE,
     /** A node reaches no other node, or a random half of them. Clients still reach it. */
     PARTITION,
     /** Only a node's packets, or only its calls, are lost in one direction. */

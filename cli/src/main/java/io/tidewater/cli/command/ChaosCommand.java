@@ -85,7 +85,8 @@ public final class ChaosCommand implements Callable<Integer> {
             names = "--fault",
             paramLabel = "KIND",
             split = ",",
-            description = "Any of ${COMPLETION-CANDIDATES} (default: all that this run has the means for).")
+            description =
+                    "Any of ${COMPLETION-CANDIDATES} (default: all that this run has the means for, but long_pause).")
     List<Fault> kinds = new ArrayList<>();
 
     @Option(
