@@ -16,12 +16,13 @@ class HeadStartTest {
     private static final Path SESSION = Path.of("/proc/self/autogroup");
 
     @Test
-    void raisesOnlyItsOwnSessionAndOnlyForAWhile() {
-        int own = niceness();
+    void raisesOnlyItsOwnProcessAndOnlyForAWhile() {
+        Niceness own = Niceness.now();
 
         String raised = TestCluster.execute(new ProcessBuilder(
                         "setsid",
                         ProcessHandle.current().info().command().orElseThrow(),
+                        "--enable-native-access=ALL-UNNAMED",
                         HeadStart.javaOption(Role.STORE),
                         "-cp",
                         System.getProperty("java.class.path"),
@@ -29,8 +30,10 @@ class HeadStartTest {
                 .succeeded()
                 .out();
 
-        assertThat(raised).isEqualTo(mayRaise() ? "-10" : "0");
-        assertThat(niceness()).isEqualTo(own);
+        Niceness expected =
+                mayRaise() ? new Niceness(-10, Math.max(-20, own.thread() - 10)) : new Niceness(0, own.thread());
+        assertThat(raised).isEqualTo(expected.toString());
+        assertThat(Niceness.now()).isEqualTo(own);
     }
 
     private static boolean mayRaise() {
@@ -38,23 +41,30 @@ class HeadStartTest {
         return TestCluster.execute(attempt).exitCode() == 0;
     }
 
-    private static int niceness() {
-        try {
-            String session = Files.exists(SESSION) ? Files.readString(SESSION).strip() : "";
-            return session.isEmpty() ? 0 : Integer.parseInt(session.replaceAll(".* ", ""));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private record Niceness(int session, int thread) {
+        static Niceness now() {
+            try {
+                String session =
+                        Files.exists(SESSION) ? Files.readString(SESSION).strip() : "";
+                String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+                return new Niceness(
+                        session.isEmpty() ? 0 : Integer.parseInt(session.replaceAll(".* ", "")),
+                        Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
     /** Prints its niceness during the head start, and fails unless that ends. */
     static final class Starter {
         public static void main(String[] arguments) {
+            Niceness usual = Niceness.now();
             var end = new CompletableFuture<Void>();
             HeadStart.takeUntil(end::join);
-            System.out.print(niceness());
+            System.out.print(Niceness.now());
             end.complete(null);
-            until("the head start ends", () -> niceness() == 0);
+            until("the head start ends", () -> Niceness.now().equals(usual));
         }
     }
 }
