@@ -42,13 +42,18 @@ Each has a test that failed before its fix.
 | A node whose disk had filled never came back. | `chaos --isolate --seed 21`, at its first fault. | Closing Ratis waits for committed entries to be applied. If one then fails, the applying thread spins for ever. | `RatisShutdown` stops that thread, by reflection. |
 | **Refilling a wiped node killed the leader, and then its successor.** | `bench failure` at the peak, with 3 GB of rows. Earlier runs had too few. | Ratis keeps each chunk of a snapshot for its time-out of 24 s, answered or not. At the disk's speed that is more than a 4 GB heap. | The chunks take turns in ten buffers. Pacing them to fit the heap would have allowed about 40 MB/s, little more than the rows grow by. |
 | At the peak, writes stopped for 4.4 s when the leader was paused. | The same run. | The node that had been killed before counted as healthy once it had applied the log as of its start. It was elected, and we infer that it first had seconds of later log to apply: that run's logs were lost. | A member has caught up only once it is within an election time-out of its leader, and only such a member is handed the lead. The gap was then 2.3 s. |
+| A member with an intact disk was sent five snapshots in ten seconds. | The log of a run on [slow cores](two-cores.md#slower-cores). | Ratis replaces a sender after any exception, and we do after a refusal that may be stale. It takes the new sender's follower for a new member, which always gets the snapshot. | The new sender starts at the commit index, and the follower's answer says what it lacks. |
 | A deposed leader answered "duplicate key" and "no such table" from its outdated rows. | Reading. | Only rows and empty updates had a quorum check. | These errors have one too. |
 | A lone member did not start after damage in old log. | Reading. | The log was cut at the damage, below its snapshot. | Damage that the snapshot covers drops the log before it, and loses nothing. |
 
 Before the snapshot's fix, a leader and its successor also ran out of heap on separate machines, a minute after a node had been restarted on its own disk. The successor never committed its takeover, as if both
-had been sending that node a snapshot, but nothing shows why it would have needed one. It has not recurred since. A leader now logs each snapshot that it sends.
+had been sending that node a snapshot. A replaced sender would explain that, though we cannot show that it was the cause. A leader logs each snapshot that it sends.
 
-One more has no test, since it needs a kill between a write and its sync, and then a power cut: Ratis takes every record that it finds at a start for synced. We now sync the open segment first.
+Two more were found by reading and have no test, since each needs a power cut at the right moment:
+
+- Ratis takes every record that it finds at a start for synced, though a kill may have come between a write and its sync. We now sync the open segment first.
+- Ratis never syncs a snapshot that it receives. It drops the old one and the log, and acknowledges later entries, while our own sync came only with the restore. A power cut in between would have cost
+  the member its disk, and those entries too if the leader's disk was then lost. We now sync the snapshot before Ratis puts it in place.
 
 ### A log that ends within its snapshot
 

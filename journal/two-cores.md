@@ -75,12 +75,61 @@ At `d4c7c89`, `up` took 44 s and the same fault 12.6 s. The test passed all thre
 both killed two store nodes, though only for 3 s, and the rounds took 48 and 51 s, and 20 and 55 s. In the first, capture was back 7 s after
 healing, and the rest was a wiped source node's start and catch-up, which these changes did not visibly shorten.
 
-### Still open: slower cores
+## Slower cores
 
-On virtual machines with two slower vCPUs, the test's command failed `fresh` in four runs of four before these changes, and in four of four
-after them, three times narrowly. First recoveries fell from 54-83 s to 37-64 s. In one of the later runs the last store node started 14 s
-after its launch, the store had a leader at 15 s, capture took over at 26 s, and live views moved at about 32 s. What remains is cold code
-on full cores. Not tried: a lower priority for query and apply nodes, and capture's takeover with fewer requests in a row.
+On virtual machines with two slower vCPUs, the test's command still failed `fresh` in about half of its runs: live views moved some 32 s after healing.
+
+We ran it side by side on eleven 2-vCPU AMD EPYC virtual machines, whose speeds differed by a factor of two or three and drifted. Most were too fast to fail, so we also confined
+the test to one vCPU, which took about as long as the slowest machines did on two. The measure is what `fresh` limits to 30 s: for each read of `live` in the first round,
+the lesser of its staleness and the time since healing, at its worst.
+
+Profiles were flat, but a trace of every request to the store was not. Eight processes are busy throughout a recovery, so each gets an eighth of the machine,
+and a tenth of a CPU-second on the path to fresh views costs most of a second.
+
+| what the trace showed | change |
+|---|---|
+| The new source leader's first request took 6.3 s, to load the S3 client, and its first batch 4 s to encode. | A standby rehearses both, 10 s after it first serves, and writes nothing. |
+| Its backlog went out as eight to ten uploads, each sent twice, and the entry that mattered queued behind them. | No batch is cut by time while four wait. After two late requests, patience is twice the lesser of their times, up to 8 times the usual. It had taken 28 late requests to get there. |
+| Most of the store's requests were from query nodes, whose head checks went out faster than they were answered. | They are spaced out once more are unanswered than go out in 160 ms. At the default interval that is 32, as before. |
+| A restarted store node was sent snapshots that it did not need. | [A bug](changing-leaders.md#bugs). |
+| A wiped store node reported its lost copies four at a time, for about 30 s. | 32 at a time. We saw no clear gain on full cores. |
+| A node took 10 to 20 s to start, on 1.3 to 2.7 CPU-seconds. | Where it may, it raises its priority for 20 s. It also reads only its own command's options and starts no JMX server, which were a tenth of its start, and every role's classes are archived. |
+
+Changes went in by groups, and were not measured one by one.
+
+| on one vCPU | runs | failed | seconds: median, range |
+|---|---|---|---|
+| Before (`5293832`) | 10 | 3 | 29, 15 to 59 |
+| Four drafts with neither the priority nor the limit on cuts | 27 | 5 | 23, 13 to 59 |
+| Now, without the right to raise a priority | 11 | 0 | 21, 15 to 26 |
+| Now, as root | 13 | 0 | 17, 11 to 22 |
+| Now, as root, with all nodes in one session, as where Linux schedules by thread | 9 | 0 | 14, 10 to 30 |
+| Now, as root, on the two machines that had become slowest | 2 | 2 | 38 and 48 |
+
+Those two machines also gave one of the failures in the first row and three in the second, and are in none of the next three rows. One of their vCPUs is not enough.
+
+| on two vCPUs | runs | failed | seconds: median, range |
+|---|---|---|---|
+| Before | 15 | 1 | 8, 5 to 34 |
+| Now, without the right to raise a priority | 5 | 0 | 16, 5 to 20 |
+| Now, as root | 16 | 0 | 7, 3 to 14 |
+
+The five unprivileged runs, and ten of the sixteen, were on the three slowest machines; five of the fifteen were on a machine that was slow at the time, and took 11 to 34 s. Most "now" runs
+outside one session were of `1121141`, which raises only the session, and is the same there. The whole suite took about 26 minutes on one of these machines, in two pieces.
+
+### What lost
+
+These ran on one vCPU against the code from before, unless they name a commit. Those without one were tried by options alone.
+
+| option | result |
+|---|---|
+| Query and apply nodes at a fifth of the others' share | Four of four runs failed, three by never recovering. Fresh views need the query nodes too. |
+| Every node at a quarter of its share after its first 35 s, which needs no privilege | Two of four failed. The load generator took what they gave up. |
+| Raising only a starting node's session, and not its threads (`1121141`) | We first chose this, after two good runs. In one session it then failed three of nine: a start is one thread, and took up to 28 s beside the others' many. |
+| `SCHED_BATCH`; earlier compilation; head checks every 400 ms with one lookup in flight | No gain that we could tell from noise, in four, two and nine runs. |
+| `-XX:+AOTClassLinking` in the archive | 1.4 to 1.7 CPU-seconds for a start, against 1.2 to 1.4 without. |
+| An archive that is not relocated or checksummed; later compilation; a larger first metaspace | No gain for a start. |
+| Bouncy Castle without its signature, so that it can be archived | Perhaps 7% of a start, measured on another machine. Not worth shipping altered jars. |
 
 ## First start: a class archive lost
 
