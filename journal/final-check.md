@@ -1,9 +1,96 @@
 # An independent check of the promises
 
-Before each release, someone who wrote none of the code lists the claims afresh from the promises and the user documents, and holds them against [the checker](chaos.md):
-would a recorded history show a breach? This page has 0.2.0 first, and then [0.1.0](#the-check-of-010).
+Before each release the claims are listed afresh from the promises and the user documents, independently of the code, and held against [the checker](chaos.md):
+would a recorded history show a breach? This page has the last check of 0.2.0 first, then [an earlier one](#the-earlier-check-of-020), and then [0.1.0](#the-check-of-010).
 
 ## The claims
+
+Those listed [for 0.1.0](#its-claims) and [earlier for 0.2.0](#claims-added-then) still stand, with their checks. These had none on a real cluster, or too weak a one.
+
+| claim | check | before this review |
+|---|---|---|
+| A node that is paused until cleanup has overtaken it does no harm. | The new fault `long_pause`, under all checks | The longest pause was 30 s, which seldom outlasts a retention of 20 s and then a floor, and never a [pin](pins.md) of 128 slots. |
+| With one node of each role out, the cluster keeps working. | `serving` | Few faults lasted the 20 s that it needs. A `long_pause` lasts at least 80 s. |
+| A paused or dead query node keeps only its last pin's slots in the bucket. | A script, not kept, that listed the bucket every 16 s | Only the simulation checked it. |
+| Reads do not go back during an upgrade, while cleanup still ignores pins. | `monotonic`, and a test in `MirrorFollowerTest` | Nothing. Reading the code for it found [a bug](#what-failed). |
+
+## Runs
+
+All ran commit `776d0bf`, once each, on AMD EPYC virtual machines. No run had a wrong answer, a lost commit or a repeated one.
+Runs on one machine had 8 cores and `--isolate`, and caused faults for 9 to 12 minutes. Their slowest recovery took 11 s.
+
+| cluster | seed | faults | commits | result |
+|---|---|---|---|---|
+| One machine, all kinds of fault; 302 had 5 store nodes, and 303 no `long_pause` | 301, 302, 303 | 208, of which 9 long pauses | 167,002 | Passed. |
+| Faults of query and apply nodes | 304 | 34, of which 10 long pauses | 144,184 | Passed. |
+| Crashes, partitions and lost disks of source and store nodes | 305 | 75 | 134,210 | Passed. |
+| PostgreSQL 15 into MinIO | 321, 323 | 183, of which 26 crashes of PostgreSQL | 99,166 | Passed. |
+| PostgreSQL 18 into MinIO | 322 | 123, of which 13 such crashes | 64,160 | Passed. A first start had no server, since we had installed it wrongly. |
+| Ten 2-core machines with TLS, for 10 minutes | 331 | 8 power losses, of which one hit all nodes and 3 left an empty disk; 5 partitions, 4 pauses | 103,967 | Passed, and so did `verify`. |
+| The same | 332 | 4 power losses, 2 machines replaced, 2 partitions, 2 pauses, a lossy network, a slow disk | 104,507 | Passed, and so did `verify`. |
+| The simulation | 100,000 to 109,999 | | | [One seed failed](#what-failed) `FRESH`. |
+
+Seeds 321 and 322 set `source.catch_up_backlog` to 2 MB, so that faults met the parallel catch-up. PostgreSQL's log shows 250 and 393 starts of its temporary slots, and none for seed 323.
+
+In each run on ten machines, one query node was paused and the other cut off from the store, for 105 to 120 s with `tables.retention` at 20 s. Each time the node found that cleanup had overtaken it, and loaded the logs again.
+In seed 331 one was also dead for 100 s. That run wrote 2,237 entries to the metalog and 1,219 to the version log. The listings never showed more than 288 and 259 of them, nor more than 8 pins, and the last had 59, 123 and 6.
+
+### Upgrades from 0.1.0
+
+| mirror | result |
+|---|---|
+| Node by node under `chaos --config`: apply, query, source, store (seed 311, 40,965 commits) | All checks and `verify` passed. |
+| Query nodes first, and one of them paused for 85 s while 0.1.0's cleanup deleted its pinned slots (seed 312, 50,373 commits) | All checks and `verify` passed. The paused node loaded the logs again. |
+| Kestrel from 3M rows, killed with 636,000 changes and a new column pending and a transaction open | Every table and feed gave the same count and sum in `live` and `applied` before and after. `verify` passed, before and after apply resumed. |
+
+Pins pile up while 0.1.0 does the cleanup: there were 15 after two and a half minutes. The first cleanup of 0.2.0 removes the old ones.
+
+## What failed
+
+**A paused query node could trust a pin that nobody honoured.** We found it by reading, and a test then showed it. A node reads the floor if it has been silent for 5 s, in case cleanup ignores its pin:
+that of 0.1.0 does, and so does any once a second node has taken the same name. The 5 s counted from when a reply was handled. A node that was paused with a request for the floor in flight took the old reply for a fresh one,
+and could then take a deleted slot for the head, so that a read went back. Since `d11b70c` they count from when the request that found the head was sent, by both of the node's clocks.
+What remains is a pause of longer than `tables.retention` that both clocks miss, during an upgrade or beside such a twin. With cleanup of 0.2.0 and distinct names, we found no order of events that breaks a pin.
+
+**Not fixed: seed 101954 of the simulation.** Its target tables catch up in 46 simulated seconds, and the limit is 30. It has no key cache, and 4,000 bytes of memory for a task.
+Lookups now read only as many indexes and keys at once as fit in that memory. A real node has at least 16 MB for a task. With the deadline lifted, over the same 10,000 seeds:
+
+| lookups | catch-ups over 10 s | the longest |
+|---|---|---|
+| As released | 23 | 46 s |
+| Without those two bounds on memory | 9 | 20 s |
+| As at `5293832` | 11 | 20 s |
+
+We kept the bounds, and left the test as it is. Our first guess, the bound on requests in flight alone, was wrong: without it the seed still took 46 s.
+
+## Changes to tests
+
+These are all the changes to existing tests and checkers from `5293832` to `776d0bf`. The rest only add cases.
+
+| change | finding |
+|---|---|
+| The simulation's demand that all garbage goes excepts each node's last pin on each log, and its slots. | Looser by what the design must keep, at most 12 slots for each. Older pins must still go. It takes a pin's range from its name, so it would not notice one that is too long. |
+| Half of its seeds pin, and the rest do not. | The same checks hold both. The choice is drawn last, so a seed keeps its limits but has other traffic and faults than before. |
+| One of the two followers in `MirrorFollowerTest`'s race of real threads pins. | As strict, and both ways now race each other. |
+| `QueryEngineTest`'s two heavy threads became one and a spare one. | The same assertions. |
+| The differential test and `DialectIT` gained `idioms.sql`, and the test's engine functions that return structs. | Stricter: every one of those queries must be answered alike. |
+| `AttemptsTest` and `KeysTest` follow changed signatures. | The same assertions. |
+
+Reading the other changes to consensus, the log, capture, apply, the store's copies and PostgreSQL's catch-up showed no fault. The new Parquet encoders and the dialect were not read; the runs and their own tests cover them.
+
+## Not checked
+
+- `source.max_pending_rows`, and the rollback of an open transaction that holds the log. `BoundsTest` covers the source's bounds without faults.
+- Dropping or renaming a table, widening a type, and keys or values other than `bigint` and `bytea`, on the real cluster under faults. The simulation has these.
+- `--accept-data-loss`, adding or draining a store node, users' grants, and PostgreSQL's failovers, guard and first copy, during a recorded history.
+- `serving` under partitions, and on separate machines, where the history does not know the faults.
+- Two running query nodes of one name, and a suspended machine, on a real cluster.
+- Faults near the peak, runs with faults longer than 20 minutes, and Amazon S3.
+- Not repeated since the earlier check: an upgrade with PostgreSQL as the source, damaged objects, Kestrel under faults, the deep backlog, and ten nodes on two cores.
+
+## The earlier check of 0.2.0
+
+### Claims added then
 
 Those [listed for 0.1.0](#its-claims) still stand, with their checks. These had none, or too weak a one.
 
@@ -14,7 +101,7 @@ Those [listed for 0.1.0](#its-claims) still stand, with their checks. These had 
 | An Iceberg client gets the position that was applied when it connected. | `monotonic` | Iceberg reads were compared only with each other. |
 | A `WHERE` means what it means in PostgreSQL. | A script, not kept | 11,879 generated conditions on 15 types agreed with PostgreSQL 15, with NaN, `-0`, infinities, added and widened columns, pending rows and parameters. Another 118 got an error where it answered. The two common kinds are now in [the manual](../docs/querying.md#what-is-refused). |
 
-## Runs
+### Earlier runs
 
 All ran on AMD EPYC virtual machines, and no run had a wrong answer, a lost commit or a repeated one. The first build was `99303c3`. Later ones were that build with the changed files compiled in.
 Runs on one machine had 8 cores, `--isolate` and all kinds of fault unless the row says otherwise, and lasted 7 to 14 minutes.
@@ -37,7 +124,7 @@ Seed 203 also had a power loss of all nodes, damage in every object of one store
 Kestrel ran for 8 minutes at 9,000 commits/s on ten machines, through 8 power losses, 3 of them with an empty disk after, 3 partitions and 2 pauses. All 600 sampled answers and `verify` were right.
 When two source nodes lost power for 6 s, writes stopped for 15 s, and the writers had not caught up 70 s later. A few dashboards waited 2 minutes when a query node lost power, probably on their 60 s time-out.
 
-### Upgrades from 0.1.0
+#### Earlier upgrades
 
 | mirror | result |
 |---|---|
@@ -45,7 +132,7 @@ When two source nodes lost power for 6 s, writes stopped for 15 s, and the write
 | The same size, restarted node by node under `chaos --config` | All checks but `read_errors` passed: the old catalog gave one HTTP 500 as it stopped. |
 | pgbench's 10M rows from PostgreSQL 15 into MinIO, killed under traffic | No new copy, all 164,499 transactions in the feed, and `verify` passed. |
 
-### Twenty minutes behind
+#### Twenty minutes behind
 
 `tidewater bench backlog` at `99303c3`, with 200 analysts, once each. The source (`dense`), apply and four query nodes had 8-core machines, the last shared with the load generator. Six store nodes had 4 cores. Query heaps were 10 GB.
 
@@ -61,7 +148,7 @@ The source was the limit. In the first run it held about 12,000 commits/s, so th
 took 41 to 186 ms. In the second run the writers were up to 17 s behind, which thinned one panel. With amendments the source did not hold 19,000 either, so we started that run again at 11,000.
 A sum over all line items at 720M pending had not finished after 60 s. The true peak rate was not reached.
 
-## What failed
+### What failed earlier
 
 | symptom | cause | fix |
 |---|---|---|
@@ -74,7 +161,7 @@ A sum over all line items at 720M pending had not finished after 60 s. The true 
 **Not fixed: `ChaosIT`'s command on machines with two cores.** It failed `fresh` on four of four at `99303c3`, and on two of two without the new reads. At `66a2183` it failed on two of four, after [more work](two-cores.md).
 It passed once on three cores, and twice on two with one store and one source node. Twenty faults passed on four cores.
 
-## Changes to tests
+### Earlier changes to tests
 
 | change | finding |
 |---|---|
@@ -87,14 +174,6 @@ It passed once on three cores, and twice on two with one store and one source no
 | The row that is too large has 3 values of 60 MB, and had 9. | As strict: a smaller row must be refused. |
 | A member whose snapshot is newer than its log may lead from it. | Both refusals are still demanded: without `--accept-data-loss`, and for a state that cannot do without its log. |
 | New dialect tests allow 10⁻¹² on float statistics of over 1,000 rows, skip some type modifiers, and need 80% of `analysts.sql` answered. | The manual states the first two. The 80% is for refusals only; no answer may differ, and the ordinary queries still need 95%. |
-
-## Not checked
-
-- `source.max_pending_rows`, and the rollback of an open transaction that holds the log. `BoundsTest` covers the source's bounds without faults.
-- Dropping or renaming a table, widening a type, and keys or values other than `bigint` and `bytea`, on the real cluster under faults. The simulation has these.
-- `--accept-data-loss`, adding or draining a store node, users' grants, and PostgreSQL's failovers, guard and first copy, during a recorded history.
-- `serving` under partitions, and on separate machines, where the history does not know the faults.
-- Faults near the peak, runs with faults longer than 20 minutes, and Amazon S3.
 
 ## The check of 0.1.0
 
