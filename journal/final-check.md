@@ -43,7 +43,7 @@ In seed 331 one was also dead for 100 s. That run wrote 2,237 entries to the met
 | Query nodes first, and one of them paused for 85 s while 0.1.0's cleanup deleted its pinned slots (seed 312, 50,373 commits) | All checks and `verify` passed. The paused node loaded the logs again. |
 | Kestrel from 3M rows, killed with 636,000 changes and a new column pending and a transaction open | Every table and feed gave the same count and sum in `live` and `applied` before and after. `verify` passed, before and after apply resumed. |
 
-Pins pile up while 0.1.0 does the cleanup: there were 15 after two and a half minutes. The first cleanup of 0.2.0 removes the old ones.
+Pins pile up while 0.1.0 does the cleanup: there were 15 after two minutes. The first cleanup of 0.2.0 removes the old ones.
 
 ## What failed
 
