@@ -89,3 +89,18 @@ Against the baseline, alternately, with `--start-rows 50M --duration 120s`, on a
 | `c1de81c` | 100%, 92%, 98% | 177 ms, 9.7 s, 2.0 s | 50, 52, 51 ms | 91, 94, 93 ms | 1.7, 2.1, 1.9 |
 
 None of the six passed the gates. The later commit's commit times follow the host's waits: 12, 124 and 60 CPU-s. The baseline's second run failed in `verify`, which outlasted the retention.
+
+## The same code on a faster machine
+
+We had planned to cut the source's disk writes, and first ran `5293832` unchanged on a Zen 5 machine to see the stalls. There were none: the full job passed every gate, with a commit p99 of 21 ms and half the cores idle.
+RocksDB flushed 15 GB and compacted 44 GB in that run, and discards took up to a second without delaying a sync. So the misses above belong to those machines, and the time went into [the dashboards' wait](pins.md) instead.
+The write volume is as it was, and remains the thing to cut for a slow disk.
+
+The final code, alternately with the baseline on the slower kind, with `--start-rows 30M --warm-up 45s --duration 75s`:
+
+| commit | the host's waits, CPU-s | acknowledged | commit p99 | dashboard p50 | dashboard p99 |
+|---|---|---|---|---|---|
+| `7b8dd97` | 684, 1,220, 61 | no report, 20%, 91% | 61 s, 7.0 s | 82, 71 ms | 192, 139 ms |
+| `776d0bf` | 1,219, 60, 49 | 69%, 100%, 100% | 26 s, 129 ms, 349 ms | 31, 29, 29 ms | 83, 71, 70 ms |
+
+None of the six passed the gates. The baseline's first run failed in `verify`, which outlasted the retention. In [three shorter pairs](pins.md#figures), commit p99 was 103 ms, 8.2 s and 68 ms at `5293832`, and 2.5 s, 62 ms and 60 ms at `776d0bf`.

@@ -30,7 +30,15 @@ does harm only together with a pause of longer than the retention that both of t
 
 ## Figures
 
-FIGURES
+On the slower kind of machine, alternately, with `bench --start-rows 5M --warm-up 35s --duration 30s`. The later commit has other changes too.
+
+| commit | dashboard p50 | dashboard p99 | store requests for each million rows |
+|---|---|---|---|
+| `5293832` | 51, 54, 49 ms | 135, 113, 92 ms | 1,691, 2,249, 1,658 |
+| `776d0bf` | 33, 29, 28 ms | 88, 67, 66 ms | 1,318, 1,269, 1,263 |
+
+The host kept the second run of the first row and the first of the second waiting for over 100 CPU-s, and the source fell behind in both.
+On the faster kind, the full job went from 46 and 81 ms to 23 and 50. We had expected the requests to halve; they fell by a quarter, since the first step asks for two slots much of the time.
 
 The 99th percentile is now set by the reads whose position moves during their check, and which so run their query a second time. So the two broad panels trail the others.
 
