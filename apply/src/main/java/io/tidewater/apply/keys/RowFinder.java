@@ -35,6 +35,9 @@ import org.roaringbitmap.RoaringBitmap;
  * one live row at most, so only the keys that are still missing go on to the key runs, largest first.
  */
 public final class RowFinder {
+    /** Each wave of files waits for the store twice. Only the keys of a large index are kept, so a few always fit. */
+    private static final int LEAST_FILES_AT_ONCE = 8;
+
     /** The keys in some rows of a file, to be found in the files whose ids are below {@code beforeId}. */
     public record Sought(DataFile file, RoaringBitmap rows, long beforeId) {}
 
@@ -141,8 +144,11 @@ public final class RowFinder {
         candidates.forEach(file -> ids.put(Inputs.extent(file.file()), file.id()));
         ToLongFunction<KeyCache.Group> fileId = group -> requireNonNull(ids.get(Inputs.extent(group.file())));
         // At worst every row group of these files is listed before any is read.
+        long budget = bench.limits().taskBytes();
         for (List<DataFile> some : Tiers.within(
-                bench.limits().taskBytes(), Lists.transform(candidates, TargetFile::file), KeyCache::indexBytes)) {
+                budget,
+                Lists.transform(candidates, TargetFile::file),
+                file -> Math.min(KeyCache.indexBytes(file), budget / LEAST_FILES_AT_ONCE))) {
             List<KeyCache.Group> groups = cache.groups(
                     table,
                     some,
