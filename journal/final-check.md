@@ -16,7 +16,7 @@ Those listed [for 0.1.0](#its-claims) and [earlier for 0.2.0](#claims-added-then
 
 ## Runs
 
-All ran commit `776d0bf`, once each, on AMD EPYC virtual machines. No run had a wrong answer, a lost commit or a repeated one.
+These ran commit `776d0bf`, once each, on AMD EPYC virtual machines. No run had a wrong answer, a lost commit or a repeated one.
 Runs on one machine had 8 cores and `--isolate`, and caused faults for 9 to 12 minutes. Their slowest recovery took 11 s.
 
 | cluster | seed | faults | commits | result |
@@ -35,6 +35,18 @@ Seeds 321 and 322 set `source.catch_up_backlog` to 2 MB, so that faults met the 
 In each run on ten machines, one query node was paused and the other cut off from the store, for 105 to 120 s with `tables.retention` at 20 s. Each time the node found that cleanup had overtaken it, and loaded the logs again.
 In seed 331 one was also dead for 100 s. That run wrote 2,237 entries to the metalog and 1,219 to the version log. The listings never showed more than 288 and 259 of them, nor more than 8 pins, and the last had 59, 123 and 6.
 
+### After the last change
+
+`9903308` changed how many lookups apply keeps under way, and no test. These ran that commit once each, side by side on 16 cores. The clusters had `--isolate`, drew from every kind of fault but `postgres_crash`, and started none after 210 s.
+
+| cluster | seed | faults | commits | result |
+|---|---|---|---|---|
+| One machine, 8 cores | 341 | 25, of all 15 kinds | 19,097 | All 16 checks passed. The slowest recovery took 9.6 s. |
+| The same | 342 | 14, of 10 kinds; two long pauses took most of its time | 23,152 | Passed. The slowest recovery took 9.8 s. |
+| The simulation | 100,000 to 109,999 | | | All passed, with 611,033 versions and 262,479 reads checked. |
+
+The other runs and the upgrades were not repeated.
+
 ### Upgrades from 0.1.0
 
 | mirror | result |
@@ -52,16 +64,29 @@ that of 0.1.0 does, and so does any once a second node has taken the same name. 
 and could then take a deleted slot for the head, so that a read went back. Since `d11b70c` they count from when the request that found the head was sent, by both of the node's clocks.
 What remains is a pause of longer than `tables.retention` that both clocks miss, during an upgrade or beside such a twin. With cleanup of 0.2.0 and distinct names, we found no order of events that breaks a pin.
 
-**Not fixed: seed 101954 of the simulation.** Its target tables catch up in 46 simulated seconds, and the limit is 30. It has no key cache, and 4,000 bytes of memory for a task.
-Lookups now read only as many indexes and keys at once as fit in that memory. A real node has at least 16 MB for a task. With the deadline lifted, over the same 10,000 seeds:
+**Seed 101954 of the simulation caught up too slowly.** At `776d0bf` its target tables took 46 simulated seconds, and the limit is 30. It has no key cache, and 4,000 bytes of memory for a task.
+Lookups read only as many indexes and keys at once as fit in that memory, so apply waited for the store twice for each file in turn. A real node has at least 16 MB for a task. With the deadline lifted, over the same 10,000 seeds:
 
 | lookups | catch-ups over 10 s | the longest |
 |---|---|---|
-| As released | 23 | 46 s |
+| At `776d0bf` | 23 | 46 s |
 | Without those two bounds on memory | 9 | 20 s |
 | As at `5293832` | 11 | 20 s |
 
-We kept the bounds, and left the test as it is. Our first guess, the bound on requests in flight alone, was wrong: without it the seed still took 46 s.
+Our first guess, the bound on requests in flight alone, was wrong: without it the seed still took 46 s. `9903308` fixed it by giving both bounds a floor: a wave has room for at least 8 files, and for 4 reads at once.
+The test is as it was, and [all 10,000 seeds pass](#after-the-last-change). The floors change only how reads are grouped, so no result can differ.
+
+**At `9903308`, apply can run out of a small heap on huge rows.** A lookup reads a row group from its first key column to its last, with any value between them, and the floor allows 4 such reads whatever their size.
+We loaded ten rows of random bytes into `t(a bigint, v bytea, b bigint, primary key (a, b))`, restarted the cluster, and had apply delete nine. Each case ran once.
+
+| a value | `apply.heap` | with the lookups of `776d0bf` | at `9903308` |
+|---|---|---|---|
+| 30 MB | 256 MB, the least that `auto` gives | Applied. | Applied. |
+| 60 MB | 512 MB | Not run. | Applied. |
+| 60 MB | 2 GB for the load, then 256 MB | Applied. | Out of memory in the delete. |
+| 60 MB | 256 MB | Out of memory in the load, and again after a restart. | The same. |
+
+The apply node then exits, and `status` says that it is down. `live` kept up.
 
 ## Changes to tests
 
@@ -86,7 +111,7 @@ Reading the other changes to consensus, the log, capture, apply, the store's cop
 - `serving` under partitions, and on separate machines, where the history does not know the faults.
 - Two running query nodes of one name, and a suspended machine, on a real cluster.
 - Faults near the peak, runs with faults longer than 20 minutes, and Amazon S3.
-- Not repeated since the earlier check: an upgrade with PostgreSQL as the source, damaged objects, Kestrel under faults, the deep backlog, and ten nodes on two cores.
+- Not repeated since the earlier check: an upgrade with PostgreSQL as the source, damaged objects, Kestrel under faults, the deep backlog, and ten nodes on two cores, which have [runs of their own](two-cores.md#slower-cores).
 
 ## The earlier check of 0.2.0
 
@@ -158,8 +183,9 @@ A sum over all line items at 720M pending had not finished after 60 s. The true 
 | Seed 221 stuck on a full disk, and seed 216 ended at a busy mount. | The tool: a power loss brought back the file that had filled the disk, and it unmounted too soon after a kill. | `7fe32db` |
 | The last Iceberg read got 410 (seeds 203 and 216). | The tool: reading every feed took 35 to 52 s, with `tables.retention` at 20 s. | `66a2183` fetches all files first. |
 
-**Not fixed: `ChaosIT`'s command on machines with two cores.** It failed `fresh` on four of four at `99303c3`, and on two of two without the new reads. At `66a2183` it failed on two of four, after [more work](two-cores.md).
+**`ChaosIT`'s command failed on machines with two cores.** It failed `fresh` on four of four at `99303c3`, and on two of two without the new reads. At `66a2183` it failed on two of four, after [more work](two-cores.md).
 It passed once on three cores, and twice on two with one store and one source node. Twenty faults passed on four cores.
+After [later changes](two-cores.md#slower-cores) it passed all 21 runs on two vCPUs. On one vCPU it passed 33, and failed both runs on the slowest machines.
 
 ### Earlier changes to tests
 
@@ -217,7 +243,7 @@ Since ed0b265, commit times follow a clock that steps back by more than a second
 What remains is that the setting compares two clocks. While a query node's was 5 minutes behind, it answered with data 6 s old. The documents now say so, and the check excuses a read if a clock was wrong
 between its newest commit and its end. The history of seed 9004 still fails with that excuse, on 20 reads of the first 55.
 
-**Ten nodes on two cores did not recover in time. It was not fixed then.** At 2d3aa74, under `taskset -c 0,1`:
+**Ten nodes on two cores did not recover in time. [That was fixed later](two-cores.md).** At 2d3aa74, under `taskset -c 0,1`:
 
 ```sh
 ./tidewater chaos --seed 1 --faults 5 --fault kill,pause,empty_disk,old_disk --rate 30 --giant-rows 20k
