@@ -43,8 +43,8 @@ Single runs on a machine whose load was 40 to 90, by the new clock.
 | commit | change | million rows/s | all captured after | the next limit |
 |---|---|---|---|---|
 | `9c5f8bc` | Rounds side by side. An encoded batch counts only its files against capture's memory. | 2.6 to 2.8 | 5.6 to 6.1 s | Capture's reading thread: 39% decompressing, 14% loading the log. |
-| `b63c4cb` | One helper loads and decompresses ahead. | 2.7 | 6.2 s | The helper, it seems: the reader was never blocked by uploads. |
-| `018b605` | Several helpers decompress. With 90% amendments: | 2.4 | 4.9 s | One thread matched keys for 1.6 s. A round that the outage had caught took 3.9 s. |
+| `b63c4cb` | One more thread loads and decompresses ahead. | 2.7 | 6.2 s | That thread, it seems: the reader was never blocked by uploads. |
+| `018b605` | Several threads decompress. With 90% amendments: | 2.4 | 4.9 s | One thread matched keys for 1.6 s. A round that the outage had caught took 3.9 s. |
 | `43ffaff` | Keys are matched on several threads, and a failed round is retried in smaller passes. The same traffic: | 3.1 | 4.5 s | The main traffic gave 3.3. No thread was busy throughout. |
 | `d419e85` | Reading further ahead, 12 encoders, shorter back-offs, larger heap regions for apply. The main traffic: | 3.6 | 4.1 s | About 2 s are fixed: the store's return, and the last slice's way to the tables. |
 
