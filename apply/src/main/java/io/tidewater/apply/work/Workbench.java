@@ -26,8 +26,6 @@ public final class Workbench {
     private static final int PARALLEL_REQUESTS = 48;
     /** At S3's delays, about the 5,500 reads a second that it promises for one prefix. */
     private static final int PARALLEL_LOOKUPS = 180;
-    /** However large each is, reads that wait for one another would leave apply idle. */
-    private static final int LEAST_PARALLEL_LOOKUPS = 4;
 
     private final Environment environment;
     private final ObjectStore store;
@@ -69,7 +67,7 @@ public final class Workbench {
 
     /** The same for the many small reads of a lookup, each of which holds this much until it ends. */
     public <T, R> List<R> lookUp(List<T> items, long bytesEach, Function<T, R> task) {
-        int width = Math.clamp(limits.taskBytes() / Math.max(1, bytesEach), LEAST_PARALLEL_LOOKUPS, PARALLEL_LOOKUPS);
+        int width = Math.clamp(limits.taskBytes() / Math.max(1, bytesEach), 1, PARALLEL_LOOKUPS);
         return run(items, task, width, environment.io());
     }
 
