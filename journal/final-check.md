@@ -76,7 +76,7 @@ Lookups read only as many indexes and keys at once as fit in that memory, so app
 Our first guess, the bound on requests in flight alone, was wrong: without it the seed still took 46 s. `9903308` fixed it by giving both bounds a floor: a wave has room for at least 8 files, and for 4 reads at once.
 The test is as it was, and [all 10,000 seeds pass](#after-the-last-change). The floors change only how reads are grouped, so no result can differ.
 
-**At `9903308`, apply can run out of a small heap on huge rows.** A lookup reads a row group from its first key column to its last, with any value between them, and the floor allows 4 such reads whatever their size.
+**At `9903308`, apply could run out of a small heap on huge rows.** A lookup reads a row group from its first key column to its last, with any value between them, and the floor allowed 4 such reads whatever their size.
 We loaded ten rows of random bytes into `t(a bigint, v bytea, b bigint, primary key (a, b))`, restarted the cluster, and had apply delete nine. Each case ran once.
 
 | a value | `apply.heap` | with the lookups of `776d0bf` | at `9903308` |
@@ -87,6 +87,9 @@ We loaded ten rows of random bytes into `t(a bigint, v bytea, b bigint, primary 
 | 60 MB | 256 MB | Out of memory in the load, and again after a restart. | The same. |
 
 The apply node then exits, and `status` says that it is down. `live` kept up.
+
+`cd8cb9f` takes the floor on reads away again, so they are bounded as at `776d0bf`. The wider waves of files are enough: the same 10,000 seeds pass, and so did chaos seed 343, with 25 faults and 17,530 commits.
+Those two runs were made by the change's author, and the table's cases were not run again. Its last row is not fixed, and [the manual](../docs/operating.md#runbook) names it.
 
 ## Changes to tests
 

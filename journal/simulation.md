@@ -13,7 +13,7 @@ and whenever it waits. One seed draws everything: the traffic, the faults, the o
 It does not cover the source's bound, the store's own replication, or files of more than one row group. `ApplyTest` has those files.
 
 `SimulationTest` runs 200 seeds, and checks that a seed repeats to the byte. `Campaign FIRST COUNT THREADS` runs more.
-Seeds 0 to 99,999 all passed, with 5.9M versions, 155,000 epochs of the committer and 2.3M reads checked, in half an hour on six shared cores. That was before pins. Of the next 10,000 seeds, on 0.2.0, [one catches up too slowly](final-check.md#what-failed).
+Seeds 0 to 99,999 all passed, with 5.9M versions, 155,000 epochs of the committer and 2.3M reads checked, in half an hour on six shared cores. That was before pins. Of the next 10,000 seeds, on 0.2.0, [one caught up too slowly](final-check.md#what-failed), and all pass since that was fixed.
 The first 87,500 ran on a draft of commit 54eae50, and the rest on 0e75d00.
 
 ## The checks can fail
