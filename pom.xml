@@ -37,6 +37,7 @@
   </modules>
 
   <properties>
+    <test.forks>1</test.forks>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -Dlogback.configurationFile=${maven.multiModuleProjectDirectory}/.mvn/test-logging.xml -Dtidewater.root=${maven.multiModuleProjectDirectory}</argLine>
@@ -389,6 +390,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
+          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -55,6 +55,13 @@ The 436 ms above came from changes of membership. Pauses of the one shared heap 
 A seat now waits 10 s for a former member. That did not cure it: at a load of 250 the same run gave 35 and 175 ms, with 150 memberships. Four nodes on separate machines, saturated by scans, went through 416 in six minutes.
 So a member is now removed after 100 to 120 ms of silence, and stays out for 5 s if two others remain. Neither run has been repeated since; three pauses then cost the other node 152, 240 and 178 ms. Overload still changes the membership, which costs waits and small objects, and has given no wrong answer.
 
+At full size, a node that stalled in its collector still answered its peers, but its own calls hung. So it removed both healthy members, and when it then stopped altogether they answered `57P03` for a minute.
+A member that has answered before and is still calling now gets 10 s. We also weighed longer patience for all, to end the churn, and left it: a round waits for the slowest member whether or not it is removed,
+and 250 ms for a real failure leaves no room. The churn was a symptom of collector pauses and of scans that took every core.
+
+An independent check on twelve machines cut the query nodes from each other, but not from the store. A removed member went on following the log, and its sessions with `read_when_cut_off` saw positions that the lone member's
+next reads were behind. Such reads now stay at the last position that all members recorded. A node that has reached no member since its start has no such position, and still answers from the newest that it has.
+
 ## Checks
 
 The simulation runs one to four query nodes, some of which take no seat. Besides pauses, kills and a faulty store, they meet one-way cuts, slow notes, clean stops, the death of all at once, twins and new machines.

@@ -1,6 +1,6 @@
 # A billion rows
 
-**Question.** Does anything in the mirror grow with the size of the tables? [Performance](../docs/performance.md#a-billion-rows) has the runs.
+**Question.** Does anything in the mirror grow with the size of the tables? [Performance](figures-of-0.2.0.md#a-billion-rows) has the runs.
 Nothing showed in the dashboards. Their p99 was 91 and 101 ms, against 90 and 104 ms on like machines with 20M and 10M starting rows. Query nodes restarted at 800M rows served 2 s after their JVMs were up.
 One cost does grow. When updates first spread over all history, the first apply round took about 30 s, and apply needed 90 s to be back at its 10 s interval, probably while it read every file's keys.
 With random keys, apply's process held 8.7 GB at 400M rows.

@@ -58,4 +58,30 @@ with twice as much work as cores, so only their proportions count.
 | `en_US.UTF-8` | 15 (69) | 1,746 (127) | 2,224 (147) |
 | `de-x-icu` | 11 (154) | 966 (199) | 783 (220) |
 
-A whole key for each row loses to a comparison that stops at the first letter. Comparing with a constant directly, and keeping keys for dictionaries' entries, are the evident next steps; neither is built.
+A whole key for each row loses to a comparison that stops at the first letter. So a range against one value now compares directly: ICU by its own function, and libc on the first level of its tables,
+with the keys for ties. For `ORDER BY … LIMIT n`, each chunk of 2,048 rows keeps its best n texts so far, and a row that comes after them all gets a key that sorts last in place of its own.
+
+Processor milliseconds of the query node for a million such texts, before and at `b3764871`, in three alternating starts on a machine with more work than cores. Each figure is the mean of three warm runs.
+
+| query | `en_US.UTF-8` before | after | `de-x-icu` before | after |
+|---|---|---|---|---|
+| `count(*)` of a range | 4,646, 5,153, 5,050 | 1,853, 563, 1,653 | 1,700, 1,856, 2,110 | 350, 266, 423 |
+| `LIMIT 3` | 4,176, 4,373, 4,540 | 390, 430, 370 | 1,846, 1,760, 2,066 | 396, 350, 366 |
+| `DESC LIMIT 50` | 4,396, 4,683, 5,130 | 1,703, 1,306, 1,576 | 2,060, 1,706, 1,836 | 643, 973, 513 |
+
+Under `C` they take 56 to 203. The libc range was each process's first collated query; on a node that had run longer it took 330 and 416, so compiling is the likely cause.
+A limit of 50 still makes keys for a ninth of the rows, since each chunk starts afresh.
+
+| only reasoned | against it |
+|---|---|
+| Keep the best rows across chunks | DuckDB does not tell a function when a subquery starts again. |
+| Find a threshold by a short key in a first pass | It reads twice, and gains nothing on texts with a common beginning. |
+| Learn each letter's weight from the keys of pairs, for any library | It misses contractions of three letters, such as Breton's `c'h`. |
+
+## Before the source is described
+
+What 0.2.0 stored has no attributes, and an absent attribute read as "none": after an upgrade text went by bytes, sessions started in UTC, `SELECT *` lacked generated columns,
+and a grant of all tables covered row security. A table created during the first `up` had the same gap. Capture now publishes a mark after the last fact and table, and reads at a position without it wait.
+
+Refusing only the queries that depend on something unknown was only reasoned. Every bare name depends on the search path, and every comparison of text on a column's collation, so it would have spared almost none.
+A mark for each table gains nothing either, since all are prepared before the first is described.

@@ -5,12 +5,13 @@ would a recorded history show a breach? This page has the check of 0.3.0 first, 
 
 ## The check of 0.3.0
 
-No run had a wrong answer, a lost or repeated commit, or a position that went back. Three failed `fresh`: two on an overloaded machine, and one on two cores.
+It had two rounds, since much changed after the first. None of their runs showed a wrong answer, a lost or repeated commit, or a position that went back. A separate run on 12 machines did find the last: see [the findings](#findings-in-030).
+Six failed `fresh`: five after a restart of all nodes on an overloaded machine, and one on two cores.
 
 ### What 0.3.0 promises
 
-The five promises stand, with their 16 checks. The checker's old reads were unions, so no maintained query or index ever served one, and its values were too small for PostgreSQL to omit.
-`--dashboards` now sends nine forms of panel, with literals and with parameters, and works out each answer from scratch in the model. `--note-bytes` makes the values large.
+The five promises stand, with their 16 checks. `--dashboards` sends nine forms of panel, with literals and with parameters, and works out each answer from scratch in the model. `--note-bytes` makes the values large.
+The first round listed these claims.
 
 | claim | check |
 |---|---|
@@ -25,12 +26,62 @@ The five promises stand, with their 16 checks. The checker's old reads were unio
 | PostgreSQL: the guard refuses writes at the bound, and the audit takes no traffic for damage. | Writes were refused at the bound in seed 402. The logs of three runs were searched, and had no repair. |
 | 0.2.0 upgrades under traffic, in the changelog's order. | All checks under `chaos --config`, and then `verify` |
 
-The scripts were not kept.
+The checker's tables have keys of one column, and no views or partitions. So the second round added a **second workload**, with a model of its own: six writers share orders in a table keyed by order and line,
+and every answer is compared with a replay of the commits up to its position. It checks Durable, Once, Prefix, the order of reads and the source's last state, but not Fresh.
+
+| claim since `f873adc3` | check |
+|---|---|
+| The built-in source's packs of rows and sharded locks lose nothing. | The second workload, with range updates, moved keys, hot rows, rollbacks and transactions past 1 MB, while source nodes were killed, paused and wiped |
+| A follower may capture, and the leader takes that back. | All checks, with `source.follower_capture_rate = 30`. The logs show five or six appointments in each fault run. |
+| The rewritten maintained queries give the answer at the read's position. | `prefix` on panels, and the second workload |
+| A restarted node starts a shape from its checkpoint. | A sum over 52M rows under updates. The logs show nine starts from checkpoints, and all 5,535 answers were right. |
+| Heavy queries and shares of scans outlive their child processes. | Totals and groups of 1.2M rows with a memory cache of 4 MB. In seed 523 all children were killed five times, and no query failed for it. The kills were not timed to hit a query. |
+| A feed is whole once its metadata is paged. | A table was truncated 1,025 times, and its feed read throughout. A query node then held 7 pages. |
+| PostgreSQL is decoded on several connections. | All checks, with `source.catch_up_backlog = 2MB` |
+| PostgreSQL: a view changes, and a partition comes or goes, at its commit. | The second workload beside `chaos`, with 16 replaced views and 28 partitions detached, attached, truncated or dropped |
+| An Iceberg catalog moves, and no query mixes positions. | PyIceberg read two tables through one open catalog, at up to 71 positions a run. |
+| Deleted rows, old values and dropped columns leave the bucket. | With `tables.purge_within = 90s` and one kill of apply, 60 such values were in MinIO's files after 60 s and none after 76 s. All 20 values that should stay did. |
+
+The scripts were not kept. Both checkers can fail. A history with a changed panel, a lost commit, a doubled one, a lowered position or an unexplained error failed `prefix`, `durable`, `once`, `monotonic` and `read_errors` in turn.
+The second workload caught a changed sum and a missing row.
 
 ### Runs of 0.3.0
 
-All ran once, for 2 to 6 minutes, on one shared 32-core machine, with the built-in store. Those with faults had `--isolate`, and all but seed 404 had `--dashboards`.
-The last commit is `d69685ce`. Until this was written, the product then changed only in the scale of logarithms and the collation of names (`365067c3`).
+All ran once, for 2 to 6 minutes, on one shared 32-core machine. In the second round PostgreSQL was mirrored into MinIO, and `chaos` had `--isolate` where it caused the faults. The last commit checked is `e82029b5`.
+
+| commit | cluster | seed | faults | commits | panels | load average | result |
+|---|---|---|---|---|---|---|---|
+| `a559d9b9` | Built-in source | 501 | 11 | 10,259 | 10,619 | 100 to 210 | Failed `fresh`. |
+| `a559d9b9` | PostgreSQL 18 | 502 | 21 | 18,823 | 9,716 | 100 to 210 | Passed. |
+| `a559d9b9` | Second workload, built-in source | 503 | 6 | 15,429 | | 60 to 150 | Passed. |
+| `a559d9b9` | PostgreSQL 15, faults of it, capture and apply; both workloads | 504 | 24 | 16,295 and 18,985 | 26,156 | 50 to 110 | Passed. |
+| `a559d9b9` | Second workload, 52M rows, faults of query nodes | 505 | 5 | 30,899 | | 50 to 120 | Passed. |
+| `a559d9b9` | Upgrade, PostgreSQL 15 | 511 | | 18,803 | 19,001 | 50 to 150 | Passed. |
+| `a559d9b9` | Upgrade, built-in source, second workload | 512 | | 28,280 | | 60 to 110 | Failed, by a mistake in the script: two reads on 0.2.0 saw its first load under way, rightly, and the model began after it. The other 18,444 were right. |
+| `b8e6e131` | Second workload, built-in source | 507 | 9 | 26,526 | | 40 to 120 | Passed. |
+| `c90695db` | Built-in source | 521 | 13 | 13,972 | 11,246 | 100 to 210 | Failed `fresh`. |
+| `c90695db` | PostgreSQL 18, both workloads | 522 | 17 | 15,558 and 13,710 | 3,130 | 100 to 210 | Passed. |
+| `c90695db` | Second workload, built-in source | 523 | 14 | 25,835 | | 40 to 160 | Passed. |
+| `c90695db` | Upgrade, built-in source | 531 | | 18,413 | 14,924 | 135 to 200 | Passed. The store nodes restarted as traffic ended. |
+| `c90695db` | Upgrade, PostgreSQL 18 | 532 | | 13,267 | 5,221 | 135 to 200 | Passed. |
+| `c90695db` | Three kills of all nodes, beside 0.2.0 with the same; no panels | 524 | 3 | 1,094 | | 80 to 200 | Failed `fresh` after the third. 0.2.0 passed. |
+| `c90695db` | `bench failure` at 6,000 commits/s; the source's leader killed, and paused | 525 | 2 | about 660,000 | 600 | 50 to 160 | Passed every gate. A follower captured at the default rate. |
+| `409a1511` | Built-in source | 541 | 7 | 5,699 | 13,087 | 60 to 90 | Passed. |
+| `409a1511` | PostgreSQL 18 | 542 | 13 | 9,473 | 14,712 | 60 to 90 | Passed. |
+| `409a1511` | Upgrade, PostgreSQL 15 | 543 | | 9,723 | 5,465 | 80 to 110 | Passed. |
+| `e82029b5` | Partitions and pauses of 3 query nodes | 551 | 12 | 7,429 | 2,913 | 70 to 310 | Passed. |
+| `e82029b5` | PostgreSQL 18; it drew no partition | 552 | 7 | 8,981 | 552 | 70 to 310 | Passed. |
+
+Each upgrade ended with `verify`, which passed.
+
+A second, separate check ran `chaos --config --dashboards` twice on 12 machines, at `dcf215ad`, with power losses, partitions, pauses, kills, wiped disks, lossy links and clock jumps.
+
+| seed | commits | reads | result |
+|---|---|---|---|
+| 9101 | 30,969 | 67,051 | Failed `monotonic`: five reads were behind an earlier one with `read_when_cut_off`. |
+| 9102 | 85,881 | 77,926 | Passed. |
+
+The first round used the built-in store throughout, and had no panels in seed 404.
 
 | commit | cluster | seed | faults | commits | panels | load average | result |
 |---|---|---|---|---|---|---|---|
@@ -53,11 +104,13 @@ A first try built no index. Its table had three narrow columns, so the index pro
 
 | finding | evidence | state |
 |---|---|---|
-| After a restart of all nodes on an overloaded machine, `live` was over 30 s behind. | Recovery took 41 and 45 s in seeds 401 and 402, and `status` named the cause. With the same seeds at about a third of the load it took 28 and 32 s, and `fresh` held. | Not changed. The load is the likely cause, but the commit differed too, and no run had an idle machine. |
+| After a restart of all nodes on an overloaded machine, `live` was over 30 s behind. | Seeds 401, 402, 501, 521 and 524; `status` named a cause. In 521 it took 36 s: 13 s to start Java, 4 s to elect, 8 s to replay the source's log, 5 s to check its history and 5 s for the first batch. With seed 524, side by side, 0.2.0 was healthy 27, 28 and 32 s after three such restarts, and `c90695db` after 29, 31 and 36 s. At a load of about 75, seed 541 took 15 s. | Not changed. The load is the likely cause, though this release was 1 to 4 s slower in that one comparison. No run had an idle machine. |
 | Two cores no longer carry `ChaosIT`'s faults, even with five nodes. | On two cores that other work shared, recoveries took 86 and 106 s, and `fresh` failed. Answers were right. | Not changed. This release removed [the tuning for that](two-cores.md). |
 | Dashboards can stop if a member fails while the store is away. | Seed 401 showed no panel in one such outage of 11 s, and 2,186 in another of 13 s. | As documented: leaving a member out takes the store. |
 | A node that was left out needs the operator if the last member then dies. | Kill one of two query nodes, kill the other, start the first: `57P03`. `forget-query-nodes` mended it in a second. | As documented. |
 | Memberships change often, and are never deleted. | Seed 403 wrote 173 in 5 minutes, some while no fault was in force. The simulation's check for garbage exempts them. | Not changed. Each is one small object. |
+| A read with `read_when_cut_off` could be ahead of later reads on other nodes. | Seed 9101 on 12 machines, at `dcf215ad`, failed `monotonic` with three query nodes cut off from each other. The runs above missed it. | Fixed in `08026503`, except on a node that has reached no member since it started. Seed 551 then passed; the run on 12 machines was not repeated. |
+| Memberships also change often after a restart under load. | In seed 501 two query nodes wrote 15 in 12 s. | Not changed. |
 
 ### Tests changed for 0.3.0
 
@@ -79,12 +132,31 @@ A first try built no index. Its table had three narrow columns, so the index pro
 | The simulation | Stricter: it has more faults, and checks the order of reads that scan nothing. Its operator forgets members only if none can return. Memberships are exempt from the check for garbage. |
 | The checks of `tidewater chaos` | Unchanged, until panels were added. |
 
+These changed after `f873adc3`.
+
+| change | finding |
+|---|---|
+| `chaos` opens its catalog with `warehouse=pinned`, and accepts `VersionExpired` in place of HTTP 410. | As strict. It never reads a catalog that moves, which is now the default; `IcebergIT` and the second workload do. |
+| The simulation | Stricter: it pages feeds and purges, and demands that pages expire. The new draw changes what each seed does. |
+| `ChaosIT` and `CrashIT` | Unchanged. |
+| `SpreadScanIT` kills the child processes, and the differential test of maintained queries also builds in pieces and with a tiny cache. | Stricter. |
+| The benchmark's check of totals asks for at most 16 ranges, where it asked for each block. | Slightly coarser. Every row is still counted. |
+| `IcebergIT` compares all types and feeds in one read, where it did in each, and adds reads through a catalog that moves. | Narrower in the first, and stricter in the second. |
+| `CachedBytesTest` protects 3 MB of recent files in 8 MB, and protected 5. | Looser, as is the product: they now keep half of the disk cache. |
+| `UpkeepTest` expects a new copy for a hash of `numeric`, and no longer of `int`. | As strict. The `int` case now needs no copy, and has its own test. |
+| `InstallationTest` and `UnusualDatabasesTest` hide a table with a materialized view. | As strict. Views are now mirrored, and the second also demands the view at its commit. |
+| The dialect's comparisons run PostgreSQL with `autovacuum = off`. | As strict: the queries and the demand for equal answers are the same. Two of them have an answer that depends on PostgreSQL's plan. |
+
 ### Not checked in 0.3.0
 
+- Fresh after a restart of all nodes on an idle machine.
 - The fence around a replaced voter whose old process still runs. No recorded run had one.
-- A repair by the audit, and tables without a key, under faults. A first copy of a large table under faults.
-- Clock jumps, `long_pause`, an outside store, several machines, and the simulation beyond its own test's seeds.
-- Panels on types other than `bigint`, or in a `REPEATABLE READ` block.
+- Under faults: a repair by the audit, tables without a key, a first copy of a large table, refilled columns, renamed enum labels, and decoding on a standby.
+- Packs of rows through a power loss, a partition or an old disk. The expiry of a feed's pages, outside the simulation.
+- Spark, remote signing, grants and a load balancer.
+- The fix of cut-off reads on several machines.
+- `long_pause`, Amazon S3, and the simulation beyond its own test's seeds.
+- Panels on types other than integers, or in a `REPEATABLE READ` block.
 - Loads near the peak, and runs longer than six minutes.
 
 ## The claims

@@ -29,6 +29,8 @@ differences would have hidden most findings, since valid queries that failed out
 | Only PostgreSQL fails | With the failing values replaced, in six ways, it gives our rows each time that it answers, and at least three times. |
 | Both fail, differently | It raises our SQLSTATE for a part of the query, or for the whole query on one row. |
 
+Other rows are excused in one case. With `HAVING` on a column of grouping sets, PostgreSQL 15 can return rows that fail it, if two sets name one column. There the query is put to version 18, which must give exactly our rows.
+
 ## What it found
 
 The first 10,000 queries of the whole expression grammar gave 241 differences. `corpus/scalars.sql` and `corpus/errors.sql` keep them.
@@ -44,27 +46,47 @@ We expected the wrong values in the Java functions, which copy PostgreSQL by han
 
 ## Results
 
-| fresh queries of the whole grammar | equal | refused | both failed | one skipped an error | different |
-|---|---|---|---|---|---|
-| 400,000 | 325,896 | 16,562 | 56,080 | 1,450 | 12 |
-| 800,000, after mending most of those | 650,671 | 33,595 | 112,790 | 2,935 | 9 |
-| 1,000,000, at `c7a0680` | 813,842 | 41,750 | 140,692 | 3,708 | 8 |
-| 500,000, at `a6749a4`; a million were planned, and time ran out | 407,289 | 20,820 | 70,073 | 1,814 | 4 |
+| fresh queries of the whole grammar | equal | refused | both failed | one skipped an error | version 18 agrees with us | different |
+|---|---|---|---|---|---|---|
+| 400,000 | 325,896 | 16,562 | 56,080 | 1,450 | | 12 |
+| 800,000, after mending most of those | 650,671 | 33,595 | 112,790 | 2,935 | | 9 |
+| 1,000,000, at `c7a0680` | 813,842 | 41,750 | 140,692 | 3,708 | | 8 |
+| 500,000, at `a6749a4`; a million were planned, and time ran out | 407,289 | 20,820 | 70,073 | 1,814 | | 4 |
+| 1,000,000, at `f873adc` | 813,339 | 41,817 | 141,177 | 3,660 | | 7 |
+| 1,000,000, at `c9d5f28` | 814,592 | 41,021 | 141,363 | 3,020 | 1 | 3 |
+| 750,000, at `9c5b44c`; stopped to mend what it found | 611,273 | 30,369 | 106,277 | 2,078 | 0 | 3 |
+| 500,000, at `bd5476b`; stopped likewise | 407,728 | 20,199 | 70,778 | 1,291 | 1 | 3 |
+| 500,000, at `8403da8`; time ran out | 407,356 | 20,382 | 71,101 | 1,157 | 1 | 3 |
+| 500,000, at `2d63f6e`; time ran out | 408,075 | 19,988 | 70,771 | 1,162 | 0 | 4 |
+| 250,000, at `743c6ad` | 203,869 | 10,091 | 35,448 | 590 | 1 | 1 |
 
-One of the second run's was a wrong answer of ours, a correlated count over an empty `ROLLUP`, since mended. In two, PostgreSQL 15.18 contradicts itself: it reuses a stale
-hashed subplan, and it returns a row that fails its `HAVING` when two grouping sets name one column. In the others we answered where PostgreSQL fails. Those are mended,
-but for a bad constant that decides nothing, such as an unused fallback, which the rules above do not always excuse. A query costs about 9 ms of processor time in all.
+Every difference is mended or refused, but for four errors of the last three runs and those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, and once a stale hashed subplan.
 
-The third run found no wrong rows of ours. One difference was the `HAVING` bug again, which version 18 answers as we do. One is mended: `lead` failed on a concatenation
-with a constant null. Six remain, all in errors:
+| run | wrong rows of ours | differences in errors only |
+|---|---|---|
+| Second | A correlated count over an empty `ROLLUP`. | Bad input that we accepted. |
+| Third | None. | A subquery of several rows beside an empty table; the least interval; `to_timestamp` just past our last timestamp; a null JSON key beside a constant null; a bad `ESCAPE` that no row needed. |
+| Fourth | A logarithm's last digit; the collation of a row cast to `name`. | `percentile_cont` on an underflow; a bad unused fallback. |
+| Fifth | None. | DuckDB dropped a narrowing cast from a comparison, and its overflow with it. A scan pruned the rows whose own zone was bad. A sum of intervals had the wrong SQLSTATE. |
+| Sixth | None. | `pg_typeof` did not compute its argument. The epoch of a huge interval; a constant null key with no rows. |
+| Seventh | None. PostgreSQL overflows to the time `28:00:54` for the least interval, which we now refuse. | The order of two errors in an array's cast; JSON records beside no row. |
+| Eighth | Twice, a join on arrays in a correlated subquery. | A percentile under a null fraction did not compute its values. |
+| Ninth | A join in a lateral subquery that reads an outer array. | **Still open**, both `22003` where PostgreSQL answers: an unused fallback that overflows `money`, and `lead` of an array that is always null, with a default. |
+| Tenth | Three times, a non-greedy match that ended inside a surrogate pair. | **Still open:** `make_timestamptz` gives `22008` for a second that PostgreSQL accepts. |
+| Eleventh | None. | **Still open:** we answer `i IN (1::real, 8.25e80)`, whose constant PostgreSQL finds too large for `real`. |
 
-- We fail and PostgreSQL answers: a scalar subquery of several rows beside an empty table, the average of the least interval, `to_timestamp` of a huge number,
-  and a null JSON key in a value that is never needed.
-- PostgreSQL fails and we answer: an overflow in a row comparison that another field decides, and a bad `ESCAPE` for a null text inside `CASE`.
+The eighth run's wrong rows came after three million queries without any. DuckDB's hash join loses rows when an array follows a constant key and some key is null, which bare DuckDB 1.5.6 shows too.
+Arrays are now compared for equality by their sort keys. DuckDB also joins on an outer array that a subquery reads. Our probes and 25,000 queries about arrays found no loss there, and then the ninth run did.
+Such an array is now passed in as text. The tenth run found no more of that kind.
+**No million has yet been free of differences.** They come at about three to a million, mostly in errors.
 
-The fourth found two wrong answers, both since mended. A `numeric` logarithm next to a power of ten had one digit too few, and a row cast to `name` kept the default
-collation. `percentile_cont` failed on an underflow, which is mended too. The other was a bad unused fallback. No long run followed these changes, and since fresh
-seeds still find wrong answers, more are likely to exist.
+Differences in errors were worth following. The one in `pg_typeof` led to a wrong answer that the grammar cannot draw: `pg_typeof(count(*))` gave a row for each input row. Mending the subquery
+showed that one under `CASE` lost the sign of a zero.
+
+We first raised only division by zero and overflow for a constant that no row needs. PostgreSQL raises every error of a constant that does not depend on a setting, and now so do we.
+The comparison had a fault there too: a stand-in that itself overflowed a `real` made it replace the whole `COALESCE`. Such stand-ins are now drawn again.
+
+A query costs about 9 ms of processor time in all.
 
 ## What it does not try
 

@@ -30,7 +30,7 @@ Times are of the scan alone, 200 lookups each, on a machine that was overloaded 
 | 32 and 17, cold | 111, 683 ms | 32.2, 5,509 | 73, 201 ms | 8.7, 827 |
 
 On a cluster with one node of each role, S3's latency and a lived-in history of 150M rows, both indexes were chosen in the first seconds of training. At 2,000 commits/s with caches of 256 MB, H2 and H3 each had a p99 of 157 ms.
-At 5,000 with caches of 1 GB they had 345 and 162 ms, but the machine was so loaded that the source missed its commit gate, and a maintained query answered most of H3. Full size was not run.
+At 5,000 with caches of 1 GB they had 345 and 162 ms, but the machine was so loaded that the source missed its commit gate, and a maintained query answered most of H3. [The full size](full-size.md) came later, and changed the sort and the merges.
 
 Sorting takes about half of a build's time in Java, most of that in comparing strings.
 

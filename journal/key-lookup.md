@@ -75,5 +75,5 @@ A round's keys are now sought in one pass.
 A thread on every apply node fetches the keys of files that are over two minutes old, in tables that have deletes. So a standby takes over warm. The folder is emptied at each start: a kept one would need proof that an object's
 name still means the same bytes, and the standby already covers a restart. The spans are not stored apart from the data, as the design proposed, because [files now lie by column](reading-by-column.md) and a file's keys are a few requests.
 
-At a tenth, each apply node held 294 MB on disk. The committer read 2,694 row groups from the store in a run of 150 s at the peak, its start included, which is 18 a second. That is not yet none, and where they came from was not traced.
+At a tenth, each apply node held 294 MB on disk. The committer read 2,694 row groups from the store in a run of 150 s at the peak, its start included, which is 18 a second. At [full size](full-size.md) it read none in five minutes, once the keys of the standby's compactions were fetched ahead.
 Random keys were tested only at a small size.

@@ -24,8 +24,7 @@ and that is when the shape takes it. Such a batch is unconfirmed, so a state is 
 Each key has buckets by time, with their rows and their totals. Removing a row appends a negative one, so that the rows' array can be shared; a bucket is netted once a quarter of it is removals.
 Buckets hold about √(rows × groups) rows, which makes the edge cost as much as the whole buckets. Scanning the edge from the files was rejected by reasoning: planning and masking a scan alone take the whole budget of 0.2 ms.
 
-The simpler rival, totals for each row group corrected by masks, was **not built**. By count it visits 900 row groups for 15 minutes of shipments at the peak, and 5,000 for a tenth of the history,
-for each run. It would have to recompute them after each compaction, and has no answer for a join whose partner changes in another file.
+The simpler rival, totals for each file corrected by masks, was [built and measured later](shapes-at-the-peak.md#the-rival).
 
 ## Errors
 
@@ -64,7 +63,4 @@ The likely cause is that their upkeep reads old rows from cold files, and so nev
 - Half of panel 5's upkeep was cache misses in maps of boxed keys. Keys are now compared in their columns, and short group values lie in the hash table itself. Under that load the gain was lost in the noise: 7.3 s before, and 6.1 s after.
 - The differential test expected PostgreSQL's outcome for a failing aggregate under `LIMIT`. That depends on its plan, which may stop before the failing group. Such aggregates are now drawn without a limit.
 
-## Not done
-
-Shapes are not stored, so a restart, a new node or any DDL scans all history again. A build reads one snapshot, and fails if it outlasts `tables.retention` under traffic.
-With a window on a partner and not on the first table, as in lines joined to recent orders, the build reads all of the first table.
+[What came next](shapes-at-the-peak.md) took up H4, H3 and the cost of upkeep.

@@ -63,5 +63,16 @@ With rows of 60 MB the first version ran capture out of memory, together with pa
 
 ## The stalled stream
 
-We could not reproduce it: 25 s of a sender of tiny messages against a paced reader showed no gap over 50 ms. The kernel did count pruned queues and a few dropped packets meanwhile, but for the whole machine.
-So the small window remains a suspect. Capture now asks PostgreSQL what a silent sender is doing, and after one stall it stops pacing.
+Under heavy writes the stream once stood still for three minutes, with 4 MB unsent at the sender and nothing in capture's socket. On loopback we kept the receive buffer at 32 kB, to make the kernel gather rows.
+
+Senders that were always ahead of the reader never showed it, which is why our first tries failed: their rows are gathered into large packets. It takes a sender that is slower, so that tiny packets arrive one by one.
+The kernel then counts their overhead against the buffer and offers a smaller window, while the sender's segment stays at half the largest window that it has seen. `ss` showed a window of 20,000 to 31,000 bytes, a segment of 32,000,
+up to 4,096,000 bytes unsent and an empty receiver. Nothing moves then until the sender's probe timer fires.
+
+| 40 s of such a sender, two runs | silences over 150 ms | MB read |
+|---|---|---|
+| 32 kB buffer | 63 and 98 | 156 and 182 |
+| The kernel's own | 0 and 0 | 242 and 223 |
+
+We reproduced that state, but not its length: none of ours lasted minutes. The small buffer is gone. A smaller segment would have kept its gain, but Java cannot set one.
+The price, by the earlier measurements, is half of the stream's speed on loopback, which now matters only for large open transactions. Capture also asks PostgreSQL what a silent sender is doing, and opens the stream again.

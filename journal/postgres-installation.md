@@ -43,6 +43,25 @@ sixty small catalog queries, and three statements of our own for a new table. [T
 | **Read them from the mirror by the partition's bounds** | Chosen. Capture publishes what it has, scans, and passes deletes. An attached table's rows move the same way. |
 
 The stream waits meanwhile. A description can also lack a partition because it is stale, so only one from a transaction that has locked that partition counts as a detach.
-A renamed enum label still costs a copy: a transaction that was open during the rename is decoded with the old label.
+For a hash, capture computes PostgreSQL's own. Asking the source with `satisfies_hash_partition`* would send it every key of the table.
 
 On 15 and 18, with 1.5M rows, 200 inserts a second and a reader, eleven steps of upkeep and migration made no copy and failed none of about 150 reads. The slowest insert took 44 and 27 ms.
+`NightIT` repeats that with 28 steps. Eight nights with partitions of 300,000 rows failed none of 2,896 reads on 15 and 2,968 on 18, and the slowest of 30,000 inserts took 72 and 89 ms, at a load of 60 to 100.
+
+## Labels and rewritten columns
+
+A rename waits for no writer, and a transaction that is open meanwhile is decoded with the old label. So the decoder keeps each column's old labels, and a copy of a table with an enum heeds the stream only after its writers have ended.
+
+| way to follow a rename | verdict |
+|---|---|
+| Map labels when reading* | Free at any size, but Iceberg's readers would see the old ones. |
+| **Update the rows from the mirror** | Chosen up to 10M rows, since the stream waits. Past that, or when a label is reused, the column is refilled. |
+
+| way to follow a rewrite | verdict |
+|---|---|
+| Copy a hidden twin, and swap* | The feed starts anew, grants by name are lost, and every reader of the catalog must pass over the twin. |
+| Evaluate `USING` in capture* | It needs the whole dialect, and cannot know a volatile default. |
+| **Read the table again as updates** | Chosen. It needs a key. The rewritten columns are those whose row in `pg_attribute` the transaction has just written, so no statement is parsed. |
+
+An attached partition whose rows the mirror lacks is copied by the same code as a table, confined to its leaves. The table's schema lists the partition's bounds meanwhile, and a scan whose filter might meet them is refused.
+Keeping the rows of every table that a transaction creates*, in case it attaches one, would have covered only one of the three ways to get there.

@@ -50,7 +50,7 @@ Commit c77a848 has the client (`bench/slots`). It read 1.9M rows of Kestrel's tr
 Split streams gain almost nothing for twice the CPU, since each still decodes the whole log. Peeks split by key are about as fast as stretches (below). But they need publications that were there before the backlog, an integer key, and
 every transaction merged again, so stretches stay.
 
-We had dismissed a small receive window because it would throttle a link with latency. It is now used on loopback only (`PacedSockets`). It takes both a small window and a pause. On narrow rows, against 136,000 to 193,000 rows/s
+We had dismissed a small receive window because it would throttle a link with latency. It was then used on loopback only, until it proved to [stall the stream](postgres-copies.md#the-stalled-stream). It takes both a small window and a pause. On narrow rows, against 136,000 to 193,000 rows/s
 with neither: a 1 ms pause alone gave 192,000; 16 KB with 0.2 ms, 179,000; 16 KB with 1 ms, 381,000; 32 KB with 2 ms, which we kept, 388,000. A remote link and a Unix socket were not measured.
 
 `REPLICA IDENTITY FULL`, on an update of 400,000 narrow rows, twice each: 117 and 129 MB of log against 98, 56 MB of messages against 29, and 1.3 and 1.7 s to peek against 0.4. It stayed through 0.2.0, for the reasons in [postgres-copy-and-ddl.md](postgres-copy-and-ddl.md), and [has since gone](postgres-copies.md) from tables with a key.

@@ -42,7 +42,7 @@ The key's columns stay interleaved, so that apply gets a group's keys in one req
 
 One node used about 20 ns of processor time for each row, TLS aside, and fetched 4.4 bytes. At full size that is 360 s of one core and 80 GB, so one node cannot do H5 in a minute beside its dashboards.
 Sending rows to the asking node would only move that traffic, so peers return totals. Nothing of a sweep is cached, so files have no owners: each node takes the next share. The asking node repeats
-whatever peers still hold when no share is left, which needs no time-out. At a tenth, on four query nodes and without traffic, H5 took 8 to 25 s. The full size has not been run.
+whatever peers still hold when no share is left, which needs no time-out. At a tenth, on four query nodes and without traffic, H5 took 8 to 25 s. [The full size](full-size.md) came later.
 
 Grouped totals and joins still run on one node.
 

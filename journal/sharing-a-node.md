@@ -63,6 +63,8 @@ DuckDB's call for one task runs it to the end of its pipeline, so a thread could
 
 ## Strings in flight
 
+A [worker process](heavy-worker.md) has since replaced this.
+
 A 16 MB value joined to 100,000 rows and concatenated took a process past 9 GB within one chunk, where no interrupt is heeded. The strings of expressions come
 from an allocator that `memory_limit` does not count.
 

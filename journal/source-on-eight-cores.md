@@ -1,6 +1,6 @@
 # Three source nodes of eight cores
 
-The aim is 25,000 commits/s with a commit p99 of 50 ms. Three such nodes had held 16,000. **The rate now holds on Zen 5 nodes, but the p99 does not, and neither does a new leader work off its queue at once.**
+The aim is 25,000 commits/s with a commit p99 of 50 ms. Three such nodes had held 16,000. **The rate now holds on Zen 5 nodes, but the p99 does not, and neither does a new leader work off its queue at once.** [The next round](source-at-full-size.md) built both designs that are only reasoned here.
 
 ## Where the leader's time goes
 

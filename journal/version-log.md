@@ -75,8 +75,7 @@ These rounds change only recent rows. [Updates of any age](key-lookup.md#updates
 `ApplyTest` runs a week of rounds, 60,480 batches, and checks that a start then makes about as many requests as in the first hours. Capture holds no state of the tables, so a batch cannot depend on their size.
 
 **The miss:** a node's start and its heap still grow with the number of files, and a checkpoint with them. So does a query node's background work on each version; building the tree alone takes 28 ms for 130,000 files.
-The log's own age costs nothing, since entries behind the checkpoint are deleted, and the feed's files stop growing at `changes.retention`. To make start-up flat, old files would have to move into pages that a reader loads only when a query's bounds reach them.
-Then folding an entry could need the store, and the counts of uses could not be kept by every reader. That is not built.
+The log's own age costs nothing, since entries behind the checkpoint are deleted, and the feed's older files have since [moved into pages](feed-pages.md).
 
 ## Data or uptime
 

@@ -4,25 +4,32 @@ import static io.tidewater.cli.TestCluster.rows;
 import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.query.agree.Member;
 import io.tidewater.query.agree.Membership;
 import io.tidewater.query.agree.MembershipLog;
 import io.tidewater.query.agree.PeerLinks;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
@@ -30,12 +37,17 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.core.QueryExecutorBase;
 
 /** Two query nodes order their reads among themselves. */
 @SuppressWarnings("NullAway.Init")
 class AgreementIT {
     private static final String READ = "SELECT n, tidewater_position() FROM t";
-    private static final List<String> ANSWER = List.of("7|2");
+
+    /** The source's last position, which one test moves. */
+    private static long position = 2;
 
     private static TestCluster cluster;
     private static ClusterConfig config;
@@ -56,7 +68,7 @@ class AgreementIT {
             update(source, "CREATE TABLE t (n integer PRIMARY KEY)");
             update(source, "INSERT INTO t VALUES (7)");
             try (Connection live = cluster.mirrorAfter("live", source)) {
-                assertThat(rows(live, READ)).isEqualTo(ANSWER);
+                assertThat(rows(live, READ)).containsExactly("7|" + position);
             }
         }
     }
@@ -79,15 +91,15 @@ class AgreementIT {
             cluster.local().kill("store-1");
             cluster.awaitStatus(status -> status.problems().toString().contains("Cannot follow the metalog"));
 
-            assertThat(rows(first, "SELECT tidewater_position()")).containsExactly("2");
-            assertThat(rows(second, "SELECT tidewater_position()")).containsExactly("2");
+            assertThat(rows(first, "SELECT tidewater_position()")).containsExactly(Long.toString(position));
+            assertThat(rows(second, "SELECT tidewater_position()")).containsExactly(Long.toString(position));
         }
     }
 
     @Test
     void aNodeThatWasLeftOutAnswersOnlyOnceTheOthersAreDeclaredGone() throws SQLException {
         cluster.local().freeze("query-2", true);
-        assertThat(read("query-1")).isEqualTo(ANSWER);
+        assertThat(read("query-1")).containsExactly("7|" + position);
         assertThat(cluster.run("forget-query-nodes").err()).contains("query-1", "still runs");
         cluster.local().kill("query-1");
         cluster.local().freeze("query-2", false);
@@ -97,20 +109,34 @@ class AgreementIT {
                         SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P03"))
                 .hasMessageContaining("tidewater forget-query-nodes");
 
+        try (Connection source = cluster.source();
+                Connection live = connect("query-2")) {
+            update(live, "SET tidewater.read_when_cut_off = on");
+            List<String> before = rows(live, READ);
+            update(source, "CREATE TABLE later (n integer PRIMARY KEY)");
+            position++;
+            cluster.awaitStatus(status -> status.nodes().stream()
+                    .anyMatch(node ->
+                            node.gauges().getOrDefault(Gauges.LIVE_POSITION, 0).longValue() == position));
+            assertThat(rows(live, READ))
+                    .as("a position that no member has recorded")
+                    .isEqualTo(before);
+        }
+
         cluster.run("forget-query-nodes").succeeded();
-        assertThat(read("query-2")).isEqualTo(ANSWER);
+        assertThat(read("query-2")).containsExactly("7|" + position);
     }
 
     @Test
     void theLastMemberReturnsOnAnEmptyFolder() throws SQLException, IOException {
         cluster.local().kill("query-1");
-        assertThat(read("query-2")).isEqualTo(ANSWER);
+        assertThat(read("query-2")).containsExactly("7|" + position);
         cluster.local().kill("query-2");
         MoreFiles.deleteRecursively(config.node("query-2").dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
 
         cluster.run("start", "query-2").succeeded();
 
-        assertThat(read("query-2")).isEqualTo(ANSWER);
+        assertThat(read("query-2")).containsExactly("7|" + position);
     }
 
     @Test
@@ -133,6 +159,59 @@ class AgreementIT {
                 .satisfies(node -> assertThat(
                                 node.gauges().getOrDefault("queries_total", 0).longValue())
                         .isPositive());
+    }
+
+    @Test
+    void aBalancerMovesTheClientsOfASilentNode(@TempDir Path dir) throws Exception {
+        try (var balancer = new TestBalancer(cluster, dir)) {
+            cluster.local().stop("query-2");
+            try (Connection first = balancer.connect()) {
+                cluster.run("start", "query-2").succeeded();
+                cluster.awaitStatus(_ -> membership().settled().size() == 2);
+                cluster.local().freeze("query-1", true);
+
+                assertThatThrownBy(() -> rows(first, READ))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("08006"));
+                try (Connection second = balancer.connect()) {
+                    assertThat(rows(second, READ)).containsExactly("7|" + position);
+                }
+            } finally {
+                cluster.local().freeze("query-1", false);
+            }
+        }
+    }
+
+    @Test
+    void aCancelRequestMayArriveAtAnotherNode() throws Exception {
+        try (Connection live = connect("query-1")) {
+            var session = live.unwrap(BaseConnection.class).getQueryExecutor();
+            var sleeping = CompletableFuture.supplyAsync(() -> catchThrowableOfType(SQLException.class, () -> {
+                update(live, "SET tidewater.min_position = 1000000");
+                rows(live, READ);
+            }));
+            NodeSpec other = config.node("query-2");
+            while (!sleeping.isDone()) {
+                try (var socket = new Socket(other.host(), other.port())) {
+                    var out = new DataOutputStream(socket.getOutputStream());
+                    out.writeInt(16);
+                    out.writeInt(80_877_102);
+                    out.writeInt(session.getBackendPID());
+                    out.write(cancelSecret(session));
+                    assertThat(socket.getInputStream().read()).isNegative();
+                }
+            }
+
+            assertThat(sleeping.join().getSQLState()).isEqualTo("57014");
+        }
+    }
+
+    /** The driver shows it to nobody. */
+    private static byte[] cancelSecret(QueryExecutor session) throws ReflectiveOperationException {
+        Field secret = QueryExecutorBase.class.getDeclaredField("cancelKey");
+        secret.setAccessible(true);
+        return (byte[]) secret.get(session);
     }
 
     @Test

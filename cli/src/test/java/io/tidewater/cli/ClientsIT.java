@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ClientsIT {
     private static final Path SCRIPTS = TestCluster.ROOT.resolve("cli/src/test/clients");
     private static final Path TOOLS = TestCluster.ROOT.resolve(".tools");
+    private static final Path POSTGRES_18 = TOOLS.resolve("postgresql-18/bin");
 
     @TempDir
     static Path dir;
@@ -105,6 +106,22 @@ class ClientsIT {
 
         for (String url : List.of(url("LIVE") + "?" + verify, url("SOURCE") + "&" + verify)) {
             assertThat(psqlAt(url, "\\conninfo").succeeded().out()).contains("TLSv1.3");
+        }
+    }
+
+    @Test
+    void bothSqlPortsBindTheChannelAndTakeDirectTls() {
+        String options = "sslmode=require&channel_binding=require&sslnegotiation=direct";
+
+        for (String url : List.of(url("LIVE") + "?" + options, url("SOURCE") + "&" + options)) {
+            assertThat(cluster.client(
+                                    POSTGRES_18.resolve("psql").toString(),
+                                    "-XAtc",
+                                    "SELECT count(*) FROM shipments",
+                                    url)
+                            .succeeded()
+                            .out())
+                    .isEqualTo("3\n");
         }
     }
 
@@ -202,7 +219,9 @@ class ClientsIT {
 
     @Test
     void aReadOnlyUserGetsTheGrantedTablesAndNothingOfTheSource() {
-        String exports = cluster.run("user add", "ana", "shipments").succeeded().out();
+        String exports = cluster.run("user add", "ana", "shipments", "shipments$changes")
+                .succeeded()
+                .out();
         String ana = exports.lines().findFirst().orElseThrow().replaceAll(".*'(.*)'", "$1");
         String source = ana.replaceAll(
                 "@.*",

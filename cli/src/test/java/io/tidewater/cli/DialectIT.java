@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
@@ -13,7 +14,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,7 +68,33 @@ class DialectIT {
                             .isEqualTo(Corpus.queries("idioms").size());
                     assertThat(pair.compare("errors", errors, "UTC", 0).failedAlike())
                             .hasSameSizeAs(errors);
+                    List<Probe> views = asViews(pair, Iterables.concat(ordinary, Corpus.queries("idioms")));
+                    assertThat(pair.compare("views", views, "America/New_York", 0)
+                                    .same())
+                            .isEqualTo(views.size())
+                            .isGreaterThan(300);
                 });
+    }
+
+    /** Makes a view of each query that the mirror answers. PostgreSQL spells many things otherwise when it prints one. */
+    private static List<Probe> asViews(Pair pair, Iterable<Probe> queries) throws SQLException {
+        List<Probe> views = new ArrayList<>();
+        for (Probe query : queries) {
+            if (query.parameters().isEmpty()
+                    && Answer.of(pair.live(), query) instanceof Answer.Table rows
+                    && rows.columns().stream().noneMatch(column -> column.type().endsWith("record"))) {
+                String columns = IntStream.range(0, rows.columns().size())
+                        .mapToObj(i -> "c" + i)
+                        .collect(Collectors.joining(", "));
+                Corpus.execute(
+                        pair.source(), "CREATE VIEW v%d (%s) AS %s".formatted(views.size(), columns, query.sql()));
+                views.add(Probe.of("TABLE v" + views.size()));
+            }
+        }
+        String position = TestCluster.rows(pair.source(), "SELECT pg_current_wal_insert_lsn() - '0/0'")
+                .getFirst();
+        TestCluster.update(pair.live(), "SET tidewater.min_position = " + position);
+        return views;
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
@@ -10,6 +11,7 @@ import io.tidewater.testkit.fuzz.Campaign;
 import io.tidewater.testkit.fuzz.Report;
 import io.tidewater.testkit.fuzz.Samples;
 import io.tidewater.testkit.fuzz.Verdict.Outcome;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,7 +32,7 @@ class FuzzIT {
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
         MirroredPostgres.with(folder, Samples::create, Samples::change, both -> {
             knownCasesAgree(both);
-            Report report = CAMPAIGN.run(() -> inText(both.source()), () -> inText(both.live()));
+            Report report = CAMPAIGN.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
             report.save(Path.of("target", "differential", "fuzz.txt"));
 
             assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
@@ -38,6 +40,20 @@ class FuzzIT {
             assertThat(report.count(Outcome.EQUAL)).as("%s", report).isGreaterThanOrEqualTo((int)
                     (CAMPAIGN.queries() / 100 * 70));
         });
+    }
+
+    /** About one query in a million needs it, so each gets a server of its own. */
+    private static Answer askVersion18(Probe probe) {
+        try (var postgres = TestPostgres.start(18, "jit = off")) {
+            Corpus.createDatabase(postgres, "shop");
+            try (Connection source = inText(postgres.connect("shop"))) {
+                Samples.create(source);
+                Samples.change(source);
+                return Answer.of(source, probe);
+            }
+        } catch (IOException | SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static void knownCasesAgree(MirroredPostgres both) throws SQLException {

@@ -7,12 +7,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.tidewater.base.Json;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,7 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a read-only user must not get, by SQL or through the Iceberg catalog. */
+/** What a read-only user gets and must not get: by SQL, with PostgreSQL's tools and through the Iceberg catalog. */
 class GrantsIT {
     @TempDir
     static Path dir;
@@ -40,8 +43,20 @@ class GrantsIT {
                 CREATE TABLE by_row (id int PRIMARY KEY);
                 CREATE TABLE by_column (id int PRIMARY KEY, pay int);
                 CREATE TABLE cards (id int PRIMARY KEY, holder text, pin text);
+                CREATE SCHEMA sales;
+                CREATE TYPE stage AS ENUM ('open', 'won');
+                CREATE SCHEMA crm;
+                CREATE TABLE crm.calls (id int PRIMARY KEY, stage stage NOT NULL, note varchar(9), "Tags" text[]);
+                CREATE TABLE crm.notes (id int PRIMARY KEY, call int REFERENCES crm.calls);
+                COMMENT ON TABLE crm.calls IS 'who rang';
+                CREATE VIEW crm.a_won AS SELECT id, note FROM crm.calls WHERE stage = 'won';
+                CREATE VIEW crm.a_first AS SELECT min(id) FROM crm.a_won;
+                INSERT INTO crm.calls VALUES (1, 'won', E'a\\tb', '{x,"y z"}'), (2, 'open', NULL, NULL);
+                CREATE TABLE sales.deals (id int PRIMARY KEY); INSERT INTO sales.deals VALUES (7);
                 INSERT INTO open VALUES (1); INSERT INTO by_row VALUES (1); INSERT INTO by_column VALUES (1, 1);
                 INSERT INTO cards VALUES (1, 'kept-name', 'secret-pin');
+                CREATE TABLE large (id int PRIMARY KEY, hash text, pin text);
+                INSERT INTO large SELECT i, md5(i::text), 'secret' FROM generate_series(1, 80000) i;
                 ALTER TABLE by_row ENABLE ROW LEVEL SECURITY""", postgres.url("postgres"));
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
         postgres.client("psql", "-X", "-c", "GRANT SELECT (id) ON by_column TO clerk", postgres.url("postgres"));
@@ -73,6 +88,111 @@ class GrantsIT {
     }
 
     @Test
+    void aFeedIsGrantedApartFromItsTable() {
+        var ben = new Analyst("ben", "open");
+        assertThat(ben.read("open$changes").err()).contains("permission denied");
+        assertThat(ben.load(ben.prefix(), "open$changes").statusCode()).isEqualTo(403);
+
+        cluster.run("user grant ben open --feeds").succeeded();
+        ben.read("open$changes").succeeded();
+        assertThat(ben.load(ben.prefix(), "open$changes").statusCode()).isEqualTo(200);
+
+        cluster.run("user revoke ben open").succeeded();
+        assertThat(ben.load(ben.prefix(), "open$changes").statusCode()).isEqualTo(403);
+
+        cluster.run("user grant ben open$changes").succeeded();
+        assertThat(ben.read("open").err()).contains("permission denied");
+        ben.read("open$changes").succeeded();
+    }
+
+    @Test
+    void aSchemasGrantCoversItsLaterTables() throws SQLException {
+        var cleo = new Analyst("cleo", "--schema", "sales");
+        change("CREATE TABLE sales.leads (id int PRIMARY KEY); INSERT INTO sales.leads VALUES (8)");
+
+        assertThat(cleo.read("sales.deals").succeeded().out()).isEqualTo("7\n");
+        assertThat(cleo.read("sales.leads").succeeded().out()).isEqualTo("8\n");
+        assertThat(cleo.read("open").err()).contains("permission denied");
+        assertThat(cluster.run("user revoke cleo sales.deals").err()).contains("Revoke --schema sales");
+
+        cluster.run("user grant cleo sales.deals open").succeeded();
+        cluster.run("user revoke cleo --schema sales").succeeded();
+        assertThat(cluster.run("user list").out()).contains("cleo: public.open\n");
+    }
+
+    @Test
+    void aDumpRestoresTheGrantedTablesAndNothingElse() {
+        var dora = new Analyst("dora", "--schema", "crm", "crm.calls$changes");
+        String look = write(
+                "look.sql",
+                "\\d crm.calls\nTABLE crm.calls; TABLE crm.a_first; SELECT obj_description('crm.calls'::regclass)");
+        for (String dump : List.of("pg_dump", Programs.installed("postgresql-18") + "/pg_dump")) {
+            // Release 18 writes a setting that a server of release 15 does not know.
+            String script = cluster.client(dump, "--no-owner", dora.variables.get("TIDEWATER_LIVE_URL"))
+                    .succeeded()
+                    .out()
+                    .replace("SET transaction_timeout = 0;", "");
+            assertThat(script).doesNotContain("tidewater", "$changes", "cards");
+
+            String copy = postgres.url(postgres.createDatabase());
+            postgres.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", write("script.sql", script), copy);
+            assertThat(postgres.client("psql", "-XAt", "-f", look, copy))
+                    .isEqualTo(postgres.client("psql", "-XAt", "-f", look, postgres.url("postgres")));
+        }
+    }
+
+    @Test
+    void postgresFdwPlansByTheMirrorsEstimates() {
+        URI mirror = URI.create(new Analyst("fdw", "large", "open").variables.get("TIDEWATER_LIVE_URL"));
+        String join = "SELECT id, hash FROM (VALUES (5), (7)) wanted (id) JOIN large USING (id)";
+        String script = """
+                CREATE EXTENSION postgres_fdw;
+                CREATE SERVER mirror FOREIGN DATA WRAPPER postgres_fdw
+                  OPTIONS (host '%s', port '%d', dbname 'live', use_remote_estimate 'true');
+                CREATE USER MAPPING FOR postgres SERVER mirror OPTIONS (user 'fdw', password '%s');
+                IMPORT FOREIGN SCHEMA public FROM SERVER mirror INTO public;
+                EXPLAIN VERBOSE %s; %4$s;
+                EXPLAIN VERBOSE SELECT count(*) FROM large; SELECT count(*) FROM large""".formatted(
+                        mirror.getHost(), mirror.getPort(), mirror.getUserInfo().substring("fdw:".length()), join);
+
+        assertThat(postgres.client(
+                        "psql",
+                        "-XAt",
+                        "-v",
+                        "ON_ERROR_STOP=1",
+                        "-f",
+                        write("script.sql", script),
+                        postgres.url(postgres.createDatabase())))
+                .contains("FROM public.large WHERE (($1::integer = id))", "5|e4da3b7fbbce2345d7772b0674a318d5")
+                .contains("Remote SQL: SELECT count(*) FROM public.large", "\n80000");
+    }
+
+    private static String write(String name, String script) {
+        try {
+            return Files.writeString(dir.resolve(name), script).toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void aGrantOutlastsNewCopiesButNotTheTable() throws SQLException {
+        change("CREATE TABLE rekeyed (id int PRIMARY KEY, other int NOT NULL); INSERT INTO rekeyed VALUES (3, 4)");
+        var eve = new Analyst("eve", "rekeyed");
+        for (String key : List.of("other", "id")) {
+            change("ALTER TABLE rekeyed DROP CONSTRAINT rekeyed_pkey, ADD PRIMARY KEY (%s)".formatted(key));
+            Eventually.until(
+                    "the copy can be read", () -> eve.read("rekeyed").out().equals("3\n"));
+            change("ALTER TABLE rekeyed ADD after_%s int".formatted(key));
+        }
+        assertThat(eve.read("rekeyed").out()).isEqualTo("3\n");
+        assertThat(cluster.run("user list").out()).contains("eve: public.rekeyed\n");
+
+        change("DROP TABLE rekeyed; CREATE TABLE rekeyed (id int PRIMARY KEY)");
+        assertThat(eve.read("rekeyed").err()).contains("permission denied");
+    }
+
+    @Test
     void keysToFilesEndWithTheGrantTheTokenOrTheUser() {
         for (String ending : List.of("revoke", "password", "remove")) {
             var user = new Analyst(ending, "open");
@@ -91,13 +211,48 @@ class GrantsIT {
         assertThat(firstFile(json(earlier.load(oldPrefix, "cards"))).body()).contains("secret-pin");
         change("ALTER TABLE cards DROP pin");
 
-        var later = new Analyst("later", "cards");
+        var later = new Analyst("later", "cards", "cards$changes");
         for (String name : List.of("cards", "cards$changes")) {
             assertThat(firstFile(json(later.load(later.prefix(), name))).body())
                     .contains("kept-name")
                     .doesNotContain("secret");
         }
-        assertThat(later.load(oldPrefix, "cards").statusCode()).isEqualTo(410);
+        assertThat(later.load(oldPrefix, "cards").statusCode()).isEqualTo(400);
+    }
+
+    @Test
+    void theBucketIsOpenedOnlyForAGrantedWholeFileWithoutDroppedColumns() throws SQLException {
+        var user = new Analyst("direct", "large", "open");
+        JsonNode large = json(user.load(user.prefix(), "large"));
+        JsonNode small = json(user.load(user.prefix(), "open"));
+        String bucket = cluster.addresses().variables().get("AWS_ENDPOINT_URL");
+
+        assertThat(json(sign("GET", large, large)).get("uri").asText()).startsWith(bucket);
+        assertThat(json(sign("GET", small, small)).get("uri").asText()).doesNotStartWith(bucket);
+        assertThat(sign("GET", large, small).statusCode()).isEqualTo(403);
+        assertThat(sign("DELETE", large, large).statusCode()).isEqualTo(400);
+
+        change("ALTER TABLE large DROP pin");
+        JsonNode without = json(user.load(user.prefix(), "large"));
+        assertThat(json(sign("GET", without, without)).get("uri").asText()).doesNotStartWith(bucket);
+
+        cluster.run("user revoke direct large").succeeded();
+        Eventually.until("signing ends", () -> sign("GET", large, large).statusCode() == 403);
+    }
+
+    /** Asks where to send a request for a table's first file, with the key that came with another or the same. */
+    private static HttpResponse<String> sign(String method, JsonNode table, JsonNode keyOf) {
+        String uri = "%s/%s%s"
+                .formatted(
+                        keyOf.at("/config/s3.endpoint").asText(),
+                        keyOf.at("/config/s3.access-key-id").asText(),
+                        firstPath(table));
+        byte[] request = Json.bytes(Map.of("method", method, "uri", uri, "headers", Map.of()));
+        return send(request("/v1/aws/s3/sign").POST(HttpRequest.BodyPublishers.ofByteArray(request)));
+    }
+
+    private static String firstPath(JsonNode table) {
+        return table.at("/metadata/location").asText().substring("s3:/".length()) + "/data/0.parquet";
     }
 
     private static void change(String sql) throws SQLException {
@@ -110,12 +265,12 @@ class GrantsIT {
     private static final class Analyst {
         private final Map<String, String> variables;
 
-        Analyst(String name, String grant) {
+        Analyst(String name, String... grants) {
             variables = Splitter.on("export ")
                     .omitEmptyStrings()
                     .trimResults()
                     .withKeyValueSeparator(Splitter.on('=').limit(2))
-                    .split(cluster.run("user add", name, grant)
+                    .split(cluster.run("user add " + name, grants)
                             .succeeded()
                             .out()
                             .replace("'", ""));
@@ -126,7 +281,7 @@ class GrantsIT {
                     "psql",
                     "-XAt",
                     "-c",
-                    "SELECT id FROM \"%s\"".formatted(table),
+                    "SELECT id FROM \"%s\"".formatted(table.replace(".", "\".\"")),
                     variables.get("TIDEWATER_LIVE_URL"));
         }
 
@@ -145,7 +300,7 @@ class GrantsIT {
 
     private static HttpResponse<String> firstFile(JsonNode table) {
         return get(
-                table.at("/metadata/location").asText().substring("s3:/".length()) + "/data/0.parquet",
+                firstPath(table),
                 "AWS4-HMAC-SHA256 Credential=%s/x"
                         .formatted(table.at("/config/s3.access-key-id").asText()));
     }
@@ -156,14 +311,17 @@ class GrantsIT {
     }
 
     private static HttpResponse<String> get(String path, String authorization) {
-        URI uri = URI.create(cluster.addresses().variables().get("TIDEWATER_CATALOG_URI"))
-                .resolve(path);
+        return send(request(path).header("Authorization", authorization));
+    }
+
+    private static HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create(cluster.addresses().variables().get("TIDEWATER_CATALOG_URI"))
+                .resolve(path));
+    }
+
+    private static HttpResponse<String> send(HttpRequest.Builder request) {
         try (HttpClient http = HttpClient.newHttpClient()) {
-            return http.sendAsync(
-                            HttpRequest.newBuilder(uri)
-                                    .header("Authorization", authorization)
-                                    .build(),
-                            HttpResponse.BodyHandlers.ofString(ISO_8859_1))
+            return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(ISO_8859_1))
                     .join();
         }
     }

@@ -17,10 +17,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Outside engines read shipments and invoices through the catalog, under traffic and compaction, and after DDL. */
 class IcebergIT {
     private static final int SHIPMENTS = 300;
+    private static final int PHOTO_BYTES = 8 << 20;
 
     @TempDir
     static Path dir;
@@ -59,6 +62,15 @@ class IcebergIT {
                     TRUNCATE kinds;
                     INSERT INTO kinds VALUES ('ffffffff-0000-0000-0000-000000000002', true, -7, 0.5, -12345678901234567890.1234, '\\x6869',
                       '1969-07-20', '1969-07-20 20:17:40.000001', '2027-01-04 12:00:00+02')""");
+            update(
+                    source,
+                    "CREATE TABLE empty (id integer PRIMARY KEY); CREATE TABLE photos (id integer PRIMARY KEY, jpeg bytea)");
+            byte[] photo = new byte[PHOTO_BYTES];
+            new Random(1).nextBytes(photo);
+            update(
+                    source,
+                    "INSERT INTO photos VALUES (1, '\\x%s')"
+                            .formatted(HexFormat.of().formatHex(photo)));
             // Large enough to be captured in chunks, which lack their position.
             update(source, "CREATE TABLE scans (id integer PRIMARY KEY, image text); BEGIN");
             for (int id = 0; id < 100; id++) {
@@ -104,6 +116,7 @@ class IcebergIT {
     @ValueSource(strings = {"pyiceberg", "spark"})
     void anEngineSeesEveryTableAtOnePosition(String engine) throws IOException {
         Path tools = TestCluster.ROOT.resolve(".tools/lake");
+        long bytesBefore = bytesThroughCatalog();
         String out = cluster.client(
                         "env",
                         "JAVA_HOME=" + tools.resolve("lib/jvm"),
@@ -118,37 +131,64 @@ class IcebergIT {
                 .out();
         List<String> reads = out.lines().filter(line -> line.startsWith("{")).toList();
         assertThat(reads).hasSize(2);
-        long previous = 0;
-        for (String line : reads) {
-            JsonNode read = Json.MAPPER.readTree(line);
-            long position = read.get("positions").get(0).asLong();
-            long count = amendments.get(position);
-            assertThat(read.get("positions")).extracting(JsonNode::asLong).containsOnly(position);
-            assertThat(position).isGreaterThan(previous);
-            previous = position;
-            assertThat(texts(read.get("shipments")))
-                    .containsExactlyInAnyOrderElementsOf(LongStream.range(count, count + SHIPMENTS)
-                            .mapToObj(id -> id + "|booked|3")
-                            .toList());
-            assertThat(texts(read.get("invoices")))
-                    .containsExactlyInAnyOrderElementsOf(LongStream.range(count, count + SHIPMENTS)
-                            .mapToObj(id -> id + (id < SHIPMENTS ? "|0.00" : "|1.25"))
-                            .toList());
-            assertThat(texts(read.get("newest"))).containsExactly((count + SHIPMENTS - 1) + "|booked|3");
-            assertThat(texts(read.get("kinds")))
-                    .containsExactly(
-                            "ffffffff-0000-0000-0000-000000000002|True|-7|0.5|-12345678901234567890.1234|6869|1969-07-20|1969-07-20 20:17:40.000001|2027-01-04 10:00:00");
-            assertThat(texts(read.get("rates"))).containsExactlyInAnyOrder("1|nan", "2|0.5");
-            assertThat(texts(read.get("reserved"))).containsExactly("1|2|f");
-            assertThat(read.get("chunked_feed")).hasSize(100);
-            assertThat(texts(read.get("open_ended"))).containsExactly("1");
-            assertThat(texts(read.get("by_defaults"))).containsExactly("1", "1");
-            assertThat(texts(read.get("feed"))).containsExactlyInAnyOrder("1|insert", "None|truncate", "-7|insert");
+        assertMovesWithoutMixing(Json.MAPPER.readTree(reads.getLast()));
+        assertThat(bytesThroughCatalog() - bytesBefore < PHOTO_BYTES)
+                .as("the photo came straight from the bucket")
+                .isEqualTo(engine.equals("spark"));
+        JsonNode read = Json.MAPPER.readTree(reads.getFirst());
+        long position = read.get("positions").get(0).asLong();
+        long count = amendments.get(position);
+        assertThat(read.get("positions")).extracting(JsonNode::asLong).containsOnly(position);
+        assertThat(texts(read.get("shipments")))
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(count, count + SHIPMENTS)
+                        .mapToObj(id -> id + "|booked|3")
+                        .toList());
+        assertThat(texts(read.get("invoices")))
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(count, count + SHIPMENTS)
+                        .mapToObj(id -> id + (id < SHIPMENTS ? "|0.00" : "|1.25"))
+                        .toList());
+        assertThat(texts(read.get("newest"))).containsExactly((count + SHIPMENTS - 1) + "|booked|3");
+        assertThat(texts(read.get("kinds")))
+                .containsExactly(
+                        "ffffffff-0000-0000-0000-000000000002|True|-7|0.5|-12345678901234567890.1234|6869|1969-07-20|1969-07-20 20:17:40.000001|2027-01-04 10:00:00");
+        assertThat(texts(read.get("rates"))).containsExactlyInAnyOrder("1|nan", "2|0.5");
+        assertThat(texts(read.get("reserved"))).containsExactly("1|2|f");
+        assertThat(read.get("empty")).isEmpty();
+        assertThat(read.get("photos")).extracting(JsonNode::asInt).containsExactly(PHOTO_BYTES);
+        assertThat(read.get("chunked_feed")).hasSize(100);
+        assertThat(texts(read.get("open_ended"))).containsExactly("1");
+        assertThat(texts(read.get("by_defaults"))).containsExactly("1", "1");
+        assertThat(texts(read.get("feed"))).containsExactlyInAnyOrder("1|insert", "None|truncate", "-7|insert");
+    }
+
+    /** Each answer is the oldest shipment and the oldest invoice, which are the same at any one position. */
+    private static void assertMovesWithoutMixing(JsonNode phases) {
+        for (JsonNode answers : phases) {
+            assertThat(answers)
+                    .allMatch(answer -> answer.isNull() || answer.get(0).equals(answer.get(1)));
         }
+        for (String phase : List.of("both_refreshed", "refreshed_again")) {
+            List<Long> oldest = phases.get(phase)
+                    .valueStream()
+                    .filter(answer -> !answer.isNull())
+                    .map(answer -> answer.get(0).asLong())
+                    .toList();
+            assertThat(oldest).isSorted();
+            assertThat(oldest.getLast()).isGreaterThan(oldest.getFirst());
+        }
+        assertThat(phases.get("one_refreshed")).last().matches(JsonNode::isNull, "refused");
+    }
+
+    private static long bytesThroughCatalog() {
+        return cluster.local().status().nodes().stream()
+                .mapToLong(node -> node.gauges()
+                        .getOrDefault("catalog_file_bytes_total", 0)
+                        .longValue())
+                .sum();
     }
 
     @Test
-    void refusesStrangersWritesAndExpiredVersions() throws Exception {
+    void refusesStrangersWritesAndForgedVersions() throws Exception {
         Map<String, String> variables = cluster.addresses().variables();
         URI catalog = URI.create(variables.get("TIDEWATER_CATALOG_URI"));
         String owner = "Bearer " + variables.get("TIDEWATER_CATALOG_TOKEN");
@@ -156,8 +196,8 @@ class IcebergIT {
         assertThat(status("GET", catalog.resolve("/v1/config"), "Bearer guess")).isEqualTo(401);
         assertThat(status("DELETE", catalog.resolve("/v1/v1/namespaces/public/tables/kinds"), owner))
                 .isEqualTo(403);
-        assertThat(status("GET", catalog.resolve("/v1/v999999/namespaces"), owner))
-                .isEqualTo(410);
+        assertThat(status("GET", catalog.resolve("/v1/v1_00/namespaces"), owner))
+                .isEqualTo(400);
         assertThat(status(
                         "GET",
                         catalog.resolve("/tidewater-catalog/v1/table-1/data/0.parquet"),

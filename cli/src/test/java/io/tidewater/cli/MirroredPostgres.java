@@ -21,7 +21,8 @@ record MirroredPostgres(TestPostgres postgres, TestCluster cluster, String posit
     }
 
     static void with(Path folder, Step create, Step change, Use use) throws Exception {
-        try (var postgres = TestPostgres.start(15, "jit = off")) {
+        // New statistics would change PostgreSQL's plans in mid-test, and with them its answers to a few idioms.
+        try (var postgres = TestPostgres.start(15, "jit = off", "autovacuum = off")) {
             Corpus.createDatabase(postgres, DATABASE);
             try (Connection source = postgres.connect(DATABASE)) {
                 create.run(source);

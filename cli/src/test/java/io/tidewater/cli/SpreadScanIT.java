@@ -2,8 +2,11 @@ package io.tidewater.cli;
 
 import static io.tidewater.cli.TestCluster.rows;
 import static io.tidewater.cli.TestCluster.update;
+import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Processes;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -39,13 +42,24 @@ class SpreadScanIT {
         try (TestCluster cluster = TestCluster.up(dir, options);
                 Connection source = cluster.source()) {
             load(source, random);
-            compare(cluster, source, random, 18);
+            compare(cluster, source, random, 6);
+            until("the node's process for shares is up", () -> gauge(cluster, "query-1", Gauges.SHARE_CPU_SECONDS) > 0);
+            compare(cluster, source, random, 12);
+            assertThat(gauge(cluster, "query-1", "share_fetched_bytes_total")).isPositive();
+            ProcessHandle.of((long) gauge(cluster, "query-1", "process_id"))
+                    .orElseThrow()
+                    .children()
+                    .forEach(ProcessHandle::destroyForcibly);
+            compare(cluster, source, random, 2);
             assertThat(gauge(cluster, "query-1", "spread_scans_total")).isGreaterThanOrEqualTo(9);
             assertThat(gauge(cluster, "query-2", "scan_shares_total")).isPositive();
 
+            ProcessHandle worker = ProcessHandle.of((long) gauge(cluster, "query-2", Gauges.WORKER_PID))
+                    .orElseThrow();
             cluster.local().freeze("query-2", true);
             compare(cluster, source, random, 4);
             cluster.local().kill("query-2");
+            until("its worker has gone with it", () -> Processes.bytes(worker, "VmRSS") == 0);
             compare(cluster, source, random, 4);
         }
     }

@@ -2,6 +2,7 @@ package io.tidewater.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.HostAndPort;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
@@ -13,6 +14,7 @@ import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.S3Location;
 import io.tidewater.postgres.database.SourceUrl;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -72,6 +74,13 @@ public record Addresses(ClusterConfig config) {
         return jdbc(List.of(only), database);
     }
 
+    public String mirrorJdbcUrl(String database, InetSocketAddress balancer) {
+        return jdbc(
+                HostAndPort.fromParts(balancer.getHostString(), balancer.getPort())
+                        .toString(),
+                database);
+    }
+
     public URI catalog(NodeSpec node) {
         String scheme = Tls.serverContext(config) == null ? ClusterTls.scheme(config) : "https";
         return URI.create("%s://%s:%d".formatted(scheme, node.host(), node.extraPort()));
@@ -99,8 +108,12 @@ public record Addresses(ClusterConfig config) {
     }
 
     private String jdbc(List<NodeSpec> nodes, String database) {
+        return jdbc(hosts(nodes), database);
+    }
+
+    private String jdbc(String hosts, String database) {
         return "jdbc:postgresql://%s/%s?user=%s&password=%s"
-                .formatted(hosts(nodes), database, ClusterConfig.OWNER, password());
+                .formatted(hosts, database, ClusterConfig.OWNER, password());
     }
 
     private String password() {

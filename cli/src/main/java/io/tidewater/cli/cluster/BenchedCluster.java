@@ -10,6 +10,7 @@ import io.tidewater.bench.Cluster;
 import io.tidewater.chaos.fault.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,12 +27,14 @@ public final class BenchedCluster implements Cluster {
     private final Addresses addresses;
 
     private final Optional<Network> network;
+    private final Optional<InetSocketAddress> balancer;
 
     public BenchedCluster(LocalCluster cluster) {
-        this(cluster, Optional.empty());
+        this(cluster, Optional.empty(), Optional.empty());
     }
 
-    public BenchedCluster(LocalCluster cluster, Optional<Network> network) {
+    public BenchedCluster(LocalCluster cluster, Optional<Network> network, Optional<InetSocketAddress> balancer) {
+        this.balancer = balancer;
         this.network = network;
         this.cluster = cluster;
         this.addresses = new Addresses(cluster.config());
@@ -44,7 +47,10 @@ public final class BenchedCluster implements Cluster {
 
     @Override
     public Connection mirror(String database, int first, Properties options) throws SQLException {
-        return DriverManager.getConnection(addresses.mirrorJdbcUrl(database, first), options);
+        return DriverManager.getConnection(
+                balancer.map(front -> addresses.mirrorJdbcUrl(database, front))
+                        .orElseGet(() -> addresses.mirrorJdbcUrl(database, first)),
+                options);
     }
 
     @Override

@@ -35,7 +35,7 @@ public final class LocalCluster {
     /** `up` waits as long as what the nodes report keeps changing. */
     private static final Duration UP_STALL = Duration.ofMinutes(3);
     /** `start` does not wait longer for a node to serve, since it may need others to be started first. */
-    private static final Duration START_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(20);
 
     private final Path dir;
     private final ClusterConfig config;

@@ -111,6 +111,20 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Leaves the analysts to `tidewater driver` on these machines.")
     List<InetSocketAddress> drivers = new ArrayList<>();
 
+    @Option(
+            names = "--balancer",
+            paramLabel = "HOST:PORT",
+            converter = DriverCommand.Address.class,
+            description = "Reads the mirror through this load balancer.")
+    @Nullable
+    InetSocketAddress balancer;
+
+    @Option(
+            names = "--patience",
+            description = "How long writers wait for a silent node, and analysts twice that (default: 1m; failure 2s).")
+    @Nullable
+    Duration patience;
+
     @Option(names = "--warm-up", description = "Traffic before anything is measured (default: 1m).")
     Duration warmUp = Duration.ofMinutes(1);
 
@@ -176,7 +190,9 @@ public final class BenchCommand implements Callable<Integer> {
                     new HistoryName(workload.startRows(), workload.seed()).toString());
         }
         var benched = new BenchedCluster(
-                cluster.up(Map.of(Role.SOURCE, name == Name.FAILURE ? 3 : 1), settings, network), network);
+                cluster.up(Map.of(Role.SOURCE, name == Name.FAILURE ? 3 : 1), settings, network),
+                network,
+                Optional.ofNullable(balancer));
         var options = new RunOptions(
                 training, warmUp, historyQueries, historyTimeout, drivers, Optional.ofNullable(timeline));
         Report report = Run.execute(benched, workload, scenario, options);
@@ -209,7 +225,14 @@ public final class BenchCommand implements Callable<Integer> {
             }
             variants.add(Workload.Variant.LIVED_IN);
         }
-        return new Workload(chosen.seed(), rate, analysts, chosen.rows(), tables, variants, scenario.patience());
+        return new Workload(
+                chosen.seed(),
+                rate,
+                analysts,
+                chosen.rows(),
+                tables,
+                variants,
+                Objects.requireNonNullElse(patience, scenario.patience()));
     }
 
     private List<OneFailedNode.Fault> faults() {

@@ -1,7 +1,6 @@
 package io.tidewater.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -18,19 +17,10 @@ import io.tidewater.table.access.User;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,45 +32,12 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  tidewater user add ana shipments invoices",
-            "  tidewater user grant ana --all",
+            "  tidewater user grant ana --schema sales",
+            "  tidewater user grant ana invoices --feeds",
             "  tidewater user revoke ana --all"
         })
 public final class UserCommand {
     private static final int MAX_NAME_BYTES = 63;
-
-    /** The user and the tables that a command is about. */
-    static final class Tables {
-        @Parameters(index = "0", paramLabel = "NAME")
-        String user = "";
-
-        @Parameters(index = "1..*", paramLabel = "TABLE", description = "A table, as name or schema.name.")
-        List<String> names = List.of();
-
-        @Option(
-                names = "--all",
-                description = "Every table, future ones too, but for those with row security or column privileges.")
-        boolean all;
-
-        Tables required() {
-            if (!all && names.isEmpty()) {
-                throw new UserError("Name some tables, or give --all.");
-            }
-            return this;
-        }
-
-        Set<Integer> ids(ClusterConfig config) throws SQLException {
-            Map<String, Integer> known = names.isEmpty() ? Map.of() : mirroredTables(config, "true");
-            Set<Integer> ids = new HashSet<>();
-            for (String name : names) {
-                Integer id = known.getOrDefault("public." + name, known.get(name));
-                if (id == null) {
-                    throw new UserError("The mirror has no table '%s'.".formatted(name));
-                }
-                ids.add(id);
-            }
-            return ids;
-        }
-    }
 
     static final class Password {
         @Option(
@@ -102,7 +59,8 @@ public final class UserCommand {
     }
 
     @Command(description = "Adds a user, and prints the user's address and catalog token once.")
-    void add(@Mixin Tables tables, @Mixin Password password, @Mixin DirOption folder) throws IOException, SQLException {
+    void add(@Mixin GrantOptions tables, @Mixin Password password, @Mixin DirOption folder)
+            throws IOException, SQLException {
         String name = tables.user;
         if (name.isEmpty()
                 || name.getBytes(UTF_8).length > MAX_NAME_BYTES
@@ -110,7 +68,7 @@ public final class UserCommand {
             throw new UserError("A user's name has 1 to %d bytes and no control characters.".formatted(MAX_NAME_BYTES));
         }
         ClusterConfig config = folder.open().config();
-        Grants grants = Grants.NONE.plus(tables.all, tables.ids(config));
+        Grants grants = tables.toGrant(tables.known(config));
         var credentials = new Credentials(name, password.get(), Secret.generate());
         access(config).update(list -> {
             if (name.equals(ClusterConfig.OWNER) || list.user(name).isPresent()) {
@@ -130,28 +88,22 @@ public final class UserCommand {
         credentials.print(config);
     }
 
-    @Command(description = "Lets a user read tables and their change feeds.")
-    void grant(@Mixin Tables tables, @Mixin DirOption folder) throws SQLException {
-        String name = tables.user;
+    @Command(description = "Lets a user read tables or change feeds.")
+    void grant(@Mixin GrantOptions tables, @Mixin DirOption folder) throws SQLException {
+        tables.requireSome();
         ClusterConfig config = folder.open().config();
-        Set<Integer> ids = tables.required().ids(config);
-        change(config, name, user -> user.withGrants(user.grants().plus(tables.all, ids)));
+        Grants more = tables.toGrant(tables.known(config));
+        change(config, tables.user, user -> user.withGrants(user.grants().plus(more)));
     }
 
-    @Command(description = "Takes grants away. Query nodes learn of it within a few seconds.")
-    void revoke(@Mixin Tables tables, @Mixin DirOption folder) throws SQLException {
-        String name = tables.user;
+    @Command(
+            description =
+                    "Takes tables away with their feeds, or feeds alone. Query nodes learn of it within a few seconds.")
+    void revoke(@Mixin GrantOptions tables, @Mixin DirOption folder) throws SQLException {
+        tables.requireSome();
         ClusterConfig config = folder.open().config();
-        Set<Integer> ids = tables.required().ids(config);
-        boolean onlyRestricted = ids.isEmpty()
-                || mirroredTables(config, "restriction IS NOT NULL").values().containsAll(ids);
-        change(config, name, user -> {
-            if (user.grants().allTables() && !tables.all && !onlyRestricted) {
-                throw new UserError(
-                        "'%s' may read all tables. Revoke --all, then grant the tables to keep.".formatted(name));
-            }
-            return user.withGrants(tables.all ? Grants.NONE : user.grants().minus(ids));
-        });
+        List<GrantOptions.Table> known = tables.known(config);
+        change(config, tables.user, user -> user.withGrants(tables.revokedFrom(user.grants(), known)));
     }
 
     @Command(description = "Removes a user. Open connections can run no more queries.")
@@ -163,15 +115,10 @@ public final class UserCommand {
     @Command(description = "Lists the users and their tables.")
     void list(@Mixin DirOption folder) throws SQLException {
         ClusterConfig config = folder.open().config();
-        Map<String, Integer> tables = mirroredTables(config, "true");
+        List<GrantOptions.Table> tables = GrantOptions.mirroredTables(config);
         for (User user :
                 Retries.call(Environment.SYSTEM, access(config)::refresh).users()) {
-            String granted = Stream.concat(
-                            Stream.of("all tables").filter(_ -> user.grants().allTables()),
-                            tables.entrySet().stream()
-                                    .filter(table -> user.grants().tableIds().contains(table.getValue()))
-                                    .map(Map.Entry::getKey))
-                    .collect(joining(", "));
+            String granted = String.join(", ", GrantOptions.describe(user.grants(), tables));
             System.out.println(user.name() + ": " + (granted.isEmpty() ? "no tables" : granted));
         }
     }
@@ -198,19 +145,5 @@ public final class UserCommand {
 
     private static AccessStore access(ClusterConfig config) {
         return new AccessStore(S3ObjectStore.open(config), Environment.SYSTEM);
-    }
-
-    /** Each table's id, by {@code schema.name}. */
-    private static Map<String, Integer> mirroredTables(ClusterConfig config, String condition) throws SQLException {
-        try (Connection live = DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("live", 0));
-                Statement statement = live.createStatement();
-                ResultSet rows =
-                        statement.executeQuery("SELECT schema, name, id FROM pg_tidewater.tables WHERE " + condition)) {
-            Map<String, Integer> tables = new TreeMap<>();
-            while (rows.next()) {
-                tables.put(rows.getString(1) + "." + rows.getString(2), rows.getInt(3));
-            }
-            return tables;
-        }
     }
 }

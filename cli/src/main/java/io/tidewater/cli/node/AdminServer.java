@@ -12,6 +12,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Json;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import java.io.IOException;
@@ -35,18 +36,21 @@ final class AdminServer {
 
     private final ClusterConfig config;
     private final Supplier<NodeReport> report;
-
+    private final Metrics metrics;
+    private final PrometheusPage prometheus;
     private final TableSizes tables;
 
-    private AdminServer(ClusterConfig config, Supplier<NodeReport> report, TableSizes tables) {
+    AdminServer(NodeContext context, Supplier<NodeReport> report, TableSizes tables) {
         this.tables = tables;
-        this.config = config;
+        this.config = context.config();
+        this.metrics = context.metrics();
+        this.prometheus = new PrometheusPage(metrics, report);
         this.report = report;
     }
 
-    static void start(NodeContext context, Supplier<NodeReport> report, TableSizes tables) {
+    void listen(NodeContext context) {
         HttpServer server = HttpPorts.bind(context.self(), context.self().adminPort(), ClusterTls.ifRequired(context));
-        server.createContext("/", new AdminServer(context.config(), report, tables)::handle);
+        server.createContext("/", this::handle);
         // Platform threads answer even when a role keeps every virtual thread's carrier busy.
         server.setExecutor(Executors.newCachedThreadPool());
         server.start();
@@ -76,9 +80,10 @@ final class AdminServer {
 
     private Reply page(String path) throws IOException {
         return switch (path) {
-            case AdminClient.REPORT_PATH -> Reply.ok(JSON, Json.bytes(report.get()));
+            case AdminClient.REPORT_PATH ->
+                Reply.ok(JSON, Json.bytes(report.get().with(metrics)));
             case "/health" -> health(report.get(), true);
-            case "/metrics" -> Reply.ok(TEXT, PrometheusPage.of(report.get()).getBytes(UTF_8));
+            case "/metrics" -> Reply.ok(TEXT, prometheus.scrape().getBytes(UTF_8));
             case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
             case "/tables" -> Reply.ok(JSON, Json.bytes(tables.read()));
             case "/" -> resource("status.html", "text/html; charset=utf-8");

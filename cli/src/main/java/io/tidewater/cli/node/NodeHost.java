@@ -1,6 +1,5 @@
 package io.tidewater.cli.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -8,21 +7,12 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeReport;
-import io.tidewater.base.Units;
+import io.tidewater.base.Processes;
 import io.tidewater.objects.S3ObjectStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.DoubleAccumulator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,27 +20,45 @@ import org.slf4j.LoggerFactory;
 /** Runs one role in this process, with its health, metrics and status page, until the process is told to stop. */
 public final class NodeHost {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHost.class);
-    private static final NodeReport STARTING = new NodeReport(false, false, List.of(), Map.of());
+    private static final NodeReport STARTING = new NodeReport(false, false, List.of());
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
 
     private final S3ObjectStore store;
-    private final Metrics metrics;
     private volatile @Nullable Node node;
 
     private NodeHost(NodeContext context) {
         store = S3ObjectStore.open(context.config());
-        metrics = context.metrics();
+    }
+
+    private void register(Metrics metrics) {
+        store.register(metrics);
+        metrics.watch(Gauges.PID, ProcessHandle.current()::pid);
+        // A child that ends between two reads is missed by both, and a counter must not fall.
+        var cpuSeconds = new DoubleAccumulator(Math::max, 0);
+        metrics.watch(Gauges.CPU_SECONDS, () -> {
+            cpuSeconds.accumulate(
+                    Processes.family().mapToDouble(Processes::cpuSeconds).sum());
+            return cpuSeconds.get();
+        });
+        metrics.watch(
+                Gauges.RESIDENT_BYTES,
+                () -> Processes.family()
+                        .mapToLong(process -> Processes.bytes(process, "VmRSS"))
+                        .sum());
     }
 
     public static void run(NodeContext context) throws InterruptedException {
         var host = new NodeHost(context);
-        AdminServer.start(context, host::report, new TableSizes(context.config()));
+        // Micrometer wants its registries before the first figure.
+        var admin = new AdminServer(context, host::report, new TableSizes(context.config()));
+        host.register(context.metrics());
+        admin.listen(context);
         NodeFolder.claim(context.self());
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LOG.error("Thread {} failed.", thread.getName(), failure));
         Node node = Roles.start(context, host.store);
         host.node = node;
-        unlinkUnpackedLibraries();
+        Processes.unlinkUnpackedLibraries();
         LOG.info("{} started on {}.", context.self().name(), context.self().address());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             LOG.info("{} is stopping.", context.self().name());
@@ -88,42 +96,6 @@ public final class NodeHost {
 
     private NodeReport report() {
         Node current = node;
-        NodeReport report = current == null ? STARTING : current.report();
-        Map<String, Number> gauges = new TreeMap<>(report.gauges());
-        gauges.putAll(store.gauges());
-        gauges.putAll(metrics.gauges());
-        gauges.put(Gauges.PID, ProcessHandle.current().pid());
-        gauges.put(
-                Gauges.CPU_SECONDS,
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9);
-        gauges.put(Gauges.RESIDENT_BYTES, residentBytes());
-        return new NodeReport(report.serving(), report.leader(), report.problems(), gauges);
-    }
-
-    /** RocksDB and DuckDB unpack themselves into the temporary folder, where a killed node would leave them. */
-    private static void unlinkUnpackedLibraries() {
-        Pattern unpacked = Pattern.compile(" ("
-                + Pattern.quote(Path.of(System.getProperty("java.io.tmpdir")).toString())
-                + "/lib(rocksdbjni|duckdb_java)\\d+\\.so)$");
-        try (Stream<String> mappings = Files.lines(Path.of("/proc/self/maps"))) {
-            for (String library : mappings.map(unpacked::matcher)
-                    .filter(Matcher::find)
-                    .map(found -> found.group(1))
-                    .toList()) {
-                Files.deleteIfExists(Path.of(library));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static long residentBytes() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            return lines.filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> Units.bytes(line.substring("VmRSS:".length())))
-                    .sum();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return current == null ? STARTING : current.report();
     }
 }

@@ -1,33 +1,30 @@
 package io.tidewater.cli.node;
 
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.config.NamingConvention;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeReport;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
-/** A node's report as Prometheus scrapes it. */
+/** A node's figures as Prometheus scrapes them. */
 final class PrometheusPage {
-    private PrometheusPage() {}
+    /** A figure that a node does not have now, as a deposed leader, must go. */
+    private static final Pattern ABSENT = Pattern.compile("# HELP .*\n# TYPE .*\n\\w+ NaN\n");
 
-    /** Each page has its own registry, because a figure that a node stops reporting, as a deposed leader does, must go. */
-    static String of(NodeReport report) {
-        Map<String, Number> figures = new HashMap<>(report.gauges());
-        figures.put("serving", report.serving() ? 1 : 0);
-        figures.put("leader", report.leader() ? 1 : 0);
-        figures.put("problems", report.problems().size());
-        var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    PrometheusPage(Metrics metrics, Supplier<NodeReport> report) {
         // The default would drop the "_created" from names such as client_objects_created_total.
-        registry.config().namingConvention(NamingConvention.identity);
-        figures.forEach((name, value) -> {
-            if (name.endsWith("_total")) {
-                registry.counter("tidewater_" + name).increment(value.doubleValue());
-            } else {
-                Gauge.builder("tidewater_" + name, () -> value).register(registry);
-            }
-        });
-        return registry.scrape();
+        registry.config().namingConvention((name, _, _) -> "tidewater_" + name);
+        Gauge.builder("serving", () -> report.get().serving() ? 1 : 0).register(registry);
+        Gauge.builder("leader", () -> report.get().leader() ? 1 : 0).register(registry);
+        Gauge.builder("problems", () -> report.get().problems().size()).register(registry);
+        metrics.publishTo(registry);
+    }
+
+    String scrape() {
+        return ABSENT.matcher(registry.scrape()).replaceAll("");
     }
 }

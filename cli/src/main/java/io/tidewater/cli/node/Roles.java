@@ -1,5 +1,6 @@
 package io.tidewater.cli.node;
 
+import com.sun.net.httpserver.HttpServer;
 import io.tidewater.apply.ApplyNode;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
@@ -10,6 +11,7 @@ import io.tidewater.cli.cluster.PostgresMirror;
 import io.tidewater.history.HistoryName;
 import io.tidewater.history.KestrelBaseRows;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.postgres.LogWatch;
 import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.query.QueryNode;
@@ -28,7 +30,7 @@ final class Roles {
 
     private Roles() {}
 
-    static Node start(NodeContext context, ObjectStore store) {
+    static Node start(NodeContext context, S3ObjectStore store) {
         return switch (context.self().role()) {
             case STORE -> StoreNode.start(context);
             case SOURCE -> {
@@ -47,11 +49,10 @@ final class Roles {
                 yield PostgresMirror.isUsedBy(context.config()) ? LogWatch.around(context, apply) : apply;
             }
             case QUERY -> {
-                CatalogServer.start(
-                        HttpPorts.bind(context.self(), context.self().extraPort(), Tls.forUsers(context)),
-                        context,
-                        store);
-                yield QueryNode.start(context, store);
+                HttpServer port = HttpPorts.bind(context.self(), context.self().extraPort(), Tls.forUsers(context));
+                QueryNode query = QueryNode.start(context, store);
+                CatalogServer.start(port, context, store, query::applied);
+                yield query;
             }
         };
     }

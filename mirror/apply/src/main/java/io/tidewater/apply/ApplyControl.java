@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.table.state.Control;
@@ -21,7 +22,7 @@ import java.util.UUID;
  * newest few.
  */
 public final class ApplyControl {
-    private static final Duration POLL = Duration.ofMillis(200);
+    private static final RetryPolicy POLL = RetryPolicy.every(Duration.ofMillis(200));
     private static final int KEPT_REQUESTS = 8;
     private static final int DELETES_AT_ONCE = 1000;
     private static final String PREFIX = "control/";
@@ -55,12 +56,16 @@ public final class ApplyControl {
             } while (!read(number).equals(Optional.of(request)));
             // After a stall the slot may have been used and freed, and nobody would read it again.
         } while (isExpired(number, versions.poll().control()));
-        for (Pace deadline = new Pace(environment, patience).restart(); !deadline.isDue(); environment.sleep(POLL)) {
-            if (versions.poll().control().request() >= number) {
-                return Optional.of(versions.state());
-            }
-        }
-        return Optional.empty();
+        return awaitTakenUp(versions, number, patience);
+    }
+
+    private Optional<MirrorState> awaitTakenUp(VersionReader versions, long request, Duration patience) {
+        Pace deadline = new Pace(environment, patience).restart();
+        return POLL.poll(
+                environment,
+                () -> Optional.of(versions.poll())
+                        .filter(state -> state.control().request() >= request),
+                state -> state.isPresent() || deadline.isDue());
     }
 
     /** The request after the given one, if it has been made. */

@@ -14,7 +14,8 @@ public record ApplyOptions(
         Duration changesRetention,
         Duration tablesRetention,
         Limits limits,
-        double indexBudget) {
+        double indexBudget,
+        Duration purgeWithin) {
     public ApplyOptions(
             String name,
             UUID mirror,
@@ -29,7 +30,12 @@ public record ApplyOptions(
                 changesRetention,
                 tablesRetention,
                 limits,
-                Settings.INDEXES_BUDGET.parse(Settings.INDEXES_BUDGET.defaultText()));
+                Settings.INDEXES_BUDGET.parse(Settings.INDEXES_BUDGET.defaultText()),
+                Settings.TABLES_PURGE_WITHIN.parse(Settings.TABLES_PURGE_WITHIN.defaultText()));
+    }
+
+    public ApplyOptions withPurgeWithin(Duration time) {
+        return new ApplyOptions(name, mirror, interval, changesRetention, tablesRetention, limits, indexBudget, time);
     }
 
     public static ApplyOptions of(NodeContext context) {
@@ -41,6 +47,7 @@ public record ApplyOptions(
                 context.get(Settings.CHANGES_RETENTION),
                 context.get(Settings.TABLES_RETENTION),
                 Limits.forHeap(runtime.maxMemory(), runtime.availableProcessors()),
-                context.get(Settings.INDEXES_BUDGET));
+                context.get(Settings.INDEXES_BUDGET),
+                context.get(Settings.TABLES_PURGE_WITHIN));
     }
 }

@@ -9,21 +9,22 @@ import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeReport;
 import io.tidewater.log.FencedException;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
-import io.tidewater.table.state.Progress;
+import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +64,7 @@ public final class ApplyWorker {
         versions = new VersionReader(environment, store, options.mirror());
         keys = new KeyCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
-        vectors = new DeleteVectors(environment, store, options.limits().keyCacheBytes() / 8);
+        vectors = new DeleteVectors(environment, store, options.limits().keyCacheBytes() / 4);
         jobs = new JobRunner(bench, keys, vectors);
         silence = new Pace(environment, SILENCE);
     }
@@ -95,38 +96,39 @@ public final class ApplyWorker {
 
     public NodeReport report() {
         Optional<CommitterDuties> current = leading();
-        MirrorState state = state();
-        Map<String, Number> gauges = new TreeMap<>();
         List<String> causes = new ArrayList<>(problems.values());
-        if (loaded) {
-            gauges.put(Gauges.APPLIED_POSITION, state.applied().position().value());
-        }
-        gauges.put("apply_jobs_total", jobs.jobsDone());
-        gauges.put("apply_key_groups_read_total", keys.groupsRead());
-        gauges.put("apply_key_disk_bytes", keyDisk.usedBytes());
-        gauges.put("apply_key_cache_bytes", keys.cachedBytes());
-        current.ifPresent(leader -> {
-            Progress captured = leader.captured();
-            gauges.put(Gauges.CAPTURED_POSITION, captured.position().value());
-            gauges.put(
-                    Gauges.PENDING_ROWS,
-                    Math.max(captured.totalRows(), state.compacted().totalRows())
-                            - state.applied().totalRows());
-            gauges.put(Gauges.APPLY_PAUSED, state.paused() ? 1 : 0);
-            gauges.put("applied_rows_total", state.applied().totalRows());
-            gauges.put(
-                    "target_files",
-                    state.tables().values().stream()
-                            .mapToLong(table -> table.files().size())
-                            .sum());
-            gauges.put(
-                    "feed_files",
-                    state.tables().values().stream()
-                            .mapToLong(table -> table.feed().items().size())
-                            .sum());
-            leader.committer().trouble().ifPresent(causes::add);
+        current.flatMap(leader -> leader.committer().trouble()).ifPresent(causes::add);
+        return new NodeReport(loaded, current.isPresent(), causes);
+    }
+
+    public void register(Metrics metrics) {
+        metrics.watch(
+                Gauges.APPLIED_POSITION,
+                () -> loaded ? state().applied().position().value() : Double.NaN);
+        metrics.watch("apply_jobs_total", jobs::jobsDone);
+        metrics.watch("apply_key_groups_read_total", keys::groupsRead);
+        metrics.watch("apply_key_disk_bytes", keyDisk::usedBytes);
+        metrics.watch("apply_key_cache_bytes", keys::cachedBytes);
+        metrics.watch(
+                Gauges.CAPTURED_POSITION,
+                this::leading,
+                leader -> leader.captured().position().value());
+        metrics.watch(Gauges.PENDING_ROWS, this::leading, leader -> {
+            MirrorState state = state();
+            return Math.max(leader.captured().totalRows(), state.compacted().totalRows())
+                    - state.applied().totalRows();
         });
-        return new NodeReport(loaded, current.isPresent(), causes, gauges);
+        metrics.watch(Gauges.APPLY_PAUSED, this::leading, _ -> state().paused() ? 1 : 0);
+        metrics.watch(
+                "applied_rows_total", this::leading, _ -> state().applied().totalRows());
+        metrics.watch(
+                "target_files", this::leading, _ -> sum(table -> table.files().size()));
+        metrics.watch(
+                "feed_files", this::leading, _ -> sum(table -> table.feed().size()));
+    }
+
+    private long sum(ToLongFunction<TableState> figure) {
+        return state().tables().values().stream().mapToLong(figure).sum();
     }
 
     private Optional<CommitterDuties> leading() {

@@ -3,12 +3,15 @@ package io.tidewater.apply;
 import com.google.common.collect.Comparators;
 import io.tidewater.apply.changes.ChangeCompactor;
 import io.tidewater.apply.changes.FeedCompactor;
+import io.tidewater.apply.changes.FeedPager;
 import io.tidewater.apply.changes.SegmentMerger;
 import io.tidewater.apply.cleanup.CacheSweeper;
 import io.tidewater.apply.cleanup.Cleaner;
 import io.tidewater.apply.cleanup.OrphanSweeper;
+import io.tidewater.apply.cleanup.ShapeSweeper;
 import io.tidewater.apply.commit.Checkpointer;
 import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.indexes.IndexBuilder;
 import io.tidewater.apply.indexes.IndexChooser;
 import io.tidewater.apply.keys.KeyCache;
@@ -39,6 +42,7 @@ final class CommitterDuties {
     private final Applier applier;
     private final TargetCompactor tables;
     private final FeedCompactor feeds;
+    private final FeedPager pager;
     private final KeyIndexer indexer;
     private final IndexChooser chooser;
     private final IndexBuilder indexes;
@@ -46,6 +50,7 @@ final class CommitterDuties {
     private final Checkpointer checkpointer;
     private final Cleaner cleaner;
     private final OrphanSweeper sweeper;
+    private final ShapeSweeper shapes;
     private final CacheSweeper caches;
     private final Pace compactions;
     private final Duration cleanupPause;
@@ -64,16 +69,19 @@ final class CommitterDuties {
         control = new ApplyControl(bench.environment(), bench.store(), options.mirror());
         changes = new ChangeCompactor(bench, committer, merger, metalog, options.interval());
         applier = new Applier(bench, committer, keys, vectors);
-        tables = new TargetCompactor(bench, committer, applier, keys, vectors);
+        var purge = new Purge(committer, options.limits(), options.purgeWithin());
+        tables = new TargetCompactor(bench, committer, applier, keys, vectors, purge);
         feeds = new FeedCompactor(options.limits(), committer, merger, options.changesRetention());
-        indexer = new KeyIndexer(bench, committer, keys, vectors, options.interval());
+        pager = new FeedPager(bench, committer, options.changesRetention());
+        indexer = new KeyIndexer(bench, committer, keys, vectors, purge, options.interval());
         chooser = new IndexChooser(bench, committer, options.indexBudget());
-        indexes = new IndexBuilder(bench, committer, vectors);
+        indexes = new IndexBuilder(bench, committer, vectors, purge);
         requestsPause = Comparators.min(Duration.ofSeconds(5), Comparators.max(POLL, options.interval()));
         checkpointer = new Checkpointer(bench, committer);
         cleaner =
                 new Cleaner(bench, committer, metalog, versions, options.tablesRetention(), options.changesRetention());
         sweeper = new OrphanSweeper(bench, committer, options.tablesRetention());
+        shapes = new ShapeSweeper(bench, options.tablesRetention());
         caches = new CacheSweeper(committer, keys, vectors);
         compactions = new Pace(bench.environment(), options.interval());
         cleanupPause = Comparators.min(
@@ -103,6 +111,7 @@ final class CommitterDuties {
             }
             case BUILD_INDEXES -> indexes.coverFiles() ? Duration.ZERO : POLL;
             case MERGE_INDEXES -> indexes.mergeRuns() ? Duration.ZERO : POLL;
+            case MERGE_LARGE_INDEXES -> indexes.mergeLargeRuns() ? Duration.ZERO : requestsPause;
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();
             case CLEAN -> clean();
@@ -114,6 +123,7 @@ final class CommitterDuties {
         if (compactions.tick()) {
             tables.plan();
             feeds.step();
+            pager.step();
         }
         return Comparators.min(POLL, compactions.remaining());
     }
@@ -129,6 +139,7 @@ final class CommitterDuties {
 
     private Duration clean() {
         caches.step();
+        shapes.step();
         boolean moreToDelete = cleaner.step();
         boolean moreToSweep = sweeper.step();
         return moreToDelete || moreToSweep ? Duration.ZERO : cleanupPause;

@@ -13,6 +13,8 @@ public enum Duty {
     CHOOSE_INDEXES("read requests for indexes"),
     BUILD_INDEXES("build indexes"),
     MERGE_INDEXES("merge indexes"),
+    /** Apart, since each takes minutes, in which new runs would pile up. */
+    MERGE_LARGE_INDEXES("merge large indexes"),
     CHECKPOINT("write a checkpoint"),
     /** Takes up requests to pause and resume. */
     OBEY("read requests to pause or resume"),

@@ -17,6 +17,7 @@ import io.tidewater.table.state.AppliedReader;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
@@ -40,8 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables of many row groups and many rounds. The simulation covers faults, DDL and every type. */
 class ApplyTest {
-    private static final Limits SMALL_FILES = new Limits(1, 8 << 20, 1_000_000, 12_000, 10_000, 3, 64 << 20, 100, 16);
-    private static final Limits SHORT_ROUNDS = new Limits(1, 8 << 20, 1000, 12_000, 10_000, 3, 64 << 20, 100, 16);
+    private static final Limits SMALL_FILES =
+            new Limits(1, 8 << 20, 1_000_000, 12_000, 10_000, 3, 64 << 20, 100, 16, 512);
+    private static final Limits SHORT_ROUNDS = new Limits(1, 8 << 20, 1000, 12_000, 10_000, 3, 64 << 20, 100, 16, 512);
     private static final Limits DEFAULTS = Limits.forHeap(1 << 30, 1);
     private static final Duration WEEK = Duration.ofDays(7);
 
@@ -162,7 +164,7 @@ class ApplyTest {
         TableState table = mirror.state().table(1);
         assertThat(table.files().values().stream().map(TargetFile::file))
                 .containsExactlyElementsOf(table.feed()
-                        .steps()
+                        .unpagedSteps()
                         .map(step -> ((Segment) step).file())
                         .toList());
     }
@@ -172,7 +174,7 @@ class ApplyTest {
     void filesLaidOutByRowGroupMoveToTheLayoutByColumnUnderTraffic() {
         Orders orders = new Orders(1, Orders.Keying.UUID, 1, 6);
         TestMirror mirror = mirrorOf(
-                new Limits(1, 64 << 20, 1_000_000, 16 << 20, 10_000, 2, 64 << 20, 100, 16), WEEK, List.of(orders));
+                new Limits(1, 64 << 20, 1_000_000, 16 << 20, 10_000, 2, 64 << 20, 100, 16, 512), WEEK, List.of(orders));
         mirror.round();
         List<Change> history = new ArrayList<>();
         for (int id = 1; id <= 3; id++) {
@@ -278,6 +280,49 @@ class ApplyTest {
         assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
     }
 
+    /** Small objects hold the files of both tables, and the target tables adopt the feeds' files. */
+    @Test
+    void aLongFeedMovesIntoPagesUnderTrafficAndLeavesNothingBehind() {
+        List<Orders> tables =
+                List.of(new Orders(1, Orders.Keying.ASCENDING, 3, 5), new Orders(2, Orders.Keying.ASCENDING, 3, 6));
+        TestMirror mirror = mirrorOf(pagesOf(512), Duration.ofMinutes(20), tables);
+        Runnable traffic = () -> {
+            mirror.batches.publish(
+                    List.of(),
+                    tables.stream()
+                            .map(orders -> orders.next(mirror.batches, 100, 30, 100, 0))
+                            .toList());
+            mirror.round();
+        };
+        IntStream.range(0, 30).forEach(_ -> traffic.run());
+        assertThat(mirror.state().table(1).feed().items()).hasSizeGreaterThan(25);
+
+        mirror.restart(pagesOf(6));
+        IntStream.range(0, 30).forEach(_ -> traffic.run());
+
+        MirrorState state = mirror.state();
+        assertThat(state.table(1).feed().items()).hasSizeLessThan(12);
+        assertThat(mirror.objects.keys()).containsAll(state.objects().toList());
+        assertThat(state.tables().values().stream()
+                        .flatMap(table -> table.feed().steps(page -> page.read(mirror.clock, mirror.objects)))
+                        .mapToLong(step -> ((Segment) step).file().rows())
+                        .sum())
+                .isEqualTo(state.applied().totalRows());
+        assertThat(new VersionReader(mirror.clock, mirror.objects, Batches.MIRROR).poll())
+                .isEqualTo(state);
+
+        IntStream.range(0, 150).forEach(_ -> mirror.round());
+
+        assertThat(mirror.state().table(1).feed().size()).isZero();
+        assertThat(mirror.objects.keys().stream().filter(key -> key.startsWith("tables/")))
+                .containsExactlyInAnyOrderElementsOf(mirror.state().uses().keySet());
+        tables.forEach(orders -> assertThat(orders.actual(mirror)).isEqualTo(orders.expected()));
+    }
+
+    private static Limits pagesOf(int steps) {
+        return new Limits(1, 8 << 20, 1_000_000, 12_000, 10_000, 3, 64 << 20, 100, 16, steps);
+    }
+
     @Test
     void aNewReaderLoadsTheSameStateAsTheCommitterHas() {
         Orders orders = new Orders(1, Orders.Keying.UUID, 12, 6);
@@ -360,7 +405,7 @@ class ApplyTest {
     @EnumSource
     void aBacklogWhoseRoundsFailIsAppliedOnce(Orders.Keying keying) {
         Orders orders = new Orders(1, keying, 12, 10);
-        Limits limits = new Limits(3, 8 << 20, 150_000, 300_000, 10_000, 3, 200_000, 100, 16);
+        Limits limits = new Limits(3, 8 << 20, 150_000, 300_000, 10_000, 3, 200_000, 100, 16, 512);
         TestMirror mirror = mirrorOf(limits, WEEK, List.of(orders));
         for (int batch = 0; batch < 20; batch++) {
             mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 3000, 3000, 4000, 500)));
@@ -389,11 +434,11 @@ class ApplyTest {
         assertThat(mirror.state()
                         .table(1)
                         .feed()
-                        .steps()
+                        .steps(page -> page.read(mirror.clock, mirror.objects))
                         .mapToLong(step -> ((Segment) step).file().rows())
                         .sum())
                 .isEqualTo(mirror.batches.last().totalRows());
-        assertThat(mirror.objects.keys()).containsAll(mirror.state().uses().keySet());
+        assertThat(mirror.objects.keys()).containsAll(mirror.state().objects().toList());
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.TableSteps;
@@ -120,6 +121,7 @@ final class DrainBenchmark {
         store.bytesCreated.reset();
         long cpu = system.getProcessCpuTime();
         long start = System.nanoTime();
+        var metrics = new Metrics(Environment.SYSTEM);
         try (Node node = ApplyNode.start(
                 Environment.SYSTEM,
                 store,
@@ -129,8 +131,9 @@ final class DrainBenchmark {
                         Duration.ofSeconds(1),
                         Duration.ofDays(7),
                         Duration.ofMinutes(15),
-                        limits))) {
-            while (node.report().gauge(Gauges.APPLIED_POSITION).orElse(0)
+                        limits),
+                metrics)) {
+            while (node.report().with(metrics).gauge(Gauges.APPLIED_POSITION).orElse(0)
                     < last.through().value()) {
                 Environment.SYSTEM.sleep(Duration.ofMillis(20));
             }
@@ -141,7 +144,7 @@ final class DrainBenchmark {
                     (system.getProcessCpuTime() - cpu) / 1e9 / millions,
                     store.requests.sum() / millions,
                     store.bytesCreated.sum() / 1e6 / millions,
-                    (long) node.report().gauge("target_files").orElseThrow(),
+                    (long) node.report().with(metrics).gauge("target_files").orElseThrow(),
                     limits.parallelism());
         }
         store.slow = false;

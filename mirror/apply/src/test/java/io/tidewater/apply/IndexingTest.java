@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** What the committer does with indexes. That they change no answer is tested with the scans and in the simulation. */
 class IndexingTest {
-    private static final Limits SMALL_FILES = new Limits(1, 1 << 20, 1_000_000, 100_000, 10_000, 3, 64 << 20, 100, 16);
+    private static final Limits SMALL_FILES =
+            new Limits(1, 1 << 20, 1_000_000, 100_000, 10_000, 3, 64 << 20, 100, 16, 512);
     private static final int LINE = 2;
     private static final int VALUE = 3;
 

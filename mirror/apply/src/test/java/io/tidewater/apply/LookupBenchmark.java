@@ -36,7 +36,7 @@ final class LookupBenchmark {
 
     private static void run(Orders orders, int commits, long cacheBytes, boolean keyRuns) {
         TestMirror mirror = new TestMirror(
-                new Limits(1, 256 << 20, 24_000_000, 64 << 10, 16 << 10, 8, cacheBytes, 2048, 64),
+                new Limits(1, 256 << 20, 24_000_000, 64 << 10, 16 << 10, 8, cacheBytes, 2048, 64, 512),
                 Duration.ofSeconds(30));
         if (!keyRuns) {
             mirror.duties.remove(Duty.INDEX_KEYS);

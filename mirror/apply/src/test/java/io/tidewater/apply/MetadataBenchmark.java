@@ -13,6 +13,7 @@ import io.tidewater.log.Epoch;
 import io.tidewater.table.key.Key;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
@@ -42,6 +43,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Times the version log of a large, old mirror: {@code MetadataBenchmark TABLES TARGET_FILES FEED_FILES}. The old files are
@@ -168,7 +170,7 @@ final class MetadataBenchmark {
                                 new Value.OfLong(random.nextLong(1L << 40))))
                 .toList();
         return new DataFile(
-                new ObjectNames.Owner(0, number).key(ObjectNames.TABLES, "1"),
+                new ObjectNames.Owner(0, number).dataKey("1"),
                 0,
                 FILE_BYTES,
                 true,
@@ -177,7 +179,12 @@ final class MetadataBenchmark {
                 FILE_ROWS,
                 3 << 20,
                 new KeyRange(key.apply((long) number * FILE_ROWS), key.apply((number + 1L) * FILE_ROWS - 1)),
-                columns);
+                Stream.concat(
+                                columns.stream(),
+                                Stream.of(ChangeColumns.POSITION, ChangeColumns.COMMIT_TIME)
+                                        .map(column -> new ColumnStats(
+                                                column.id(), 0, 0, new Value.OfLong(1), new Value.OfLong(2))))
+                        .toList());
     }
 
     private static long usedHeap() {

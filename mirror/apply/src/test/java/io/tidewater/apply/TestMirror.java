@@ -15,6 +15,7 @@ import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class TestMirror {
     final FaultyStore store = new FaultyStore(objects);
     final Batches batches = new Batches(objects, clock);
     final Set<Duty> duties = EnumSet.allOf(Duty.class);
-    final ApplyOptions options;
+    ApplyOptions options;
     ApplyWorker worker;
     KeyDisk keyDisk = KeyDisk.NONE;
 
@@ -47,7 +48,8 @@ final class TestMirror {
                 changesRetention,
                 Duration.ofMinutes(1),
                 limits,
-                indexBudget);
+                indexBudget,
+                Duration.ofDays(30));
         restart();
     }
 
@@ -68,6 +70,19 @@ final class TestMirror {
         worker.step(Duty.LEAD);
     }
 
+    void restart(Limits limits) {
+        options = new ApplyOptions(
+                options.name(),
+                options.mirror(),
+                options.interval(),
+                options.changesRetention(),
+                options.tablesRetention(),
+                limits,
+                options.indexBudget(),
+                options.purgeWithin());
+        restart();
+    }
+
     /** Fences the node, so that the caller can write versions of its own. */
     Committer takeOver() {
         VersionReader reader = new VersionReader(clock, store, Batches.MIRROR);
@@ -81,7 +96,7 @@ final class TestMirror {
     }
 
     long gauge(String name) {
-        return (long) worker.report().gauge(name).orElseThrow();
+        return (long) Measured.gauge(worker::register, name).orElseThrow();
     }
 
     /** Lets one interval pass, in which the node does all that it has to do. */

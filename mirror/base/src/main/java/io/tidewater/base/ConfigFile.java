@@ -31,10 +31,11 @@ public final class ConfigFile {
     private static final String ID = "cluster.id";
     private static final String NODE = "node.";
     private static final Pattern NODE_NAME = Pattern.compile("[a-zA-Z0-9][a-zA-Z0-9_-]*");
-    private static final Pattern NODE_LINE = Pattern.compile("(\\w+)\\s+(\\S+):(\\d{1,5})\\s+(.+)");
+    /** A line that was copied from a web page may have no-break spaces. */
+    private static final Pattern NODE_LINE = Pattern.compile("(\\w+)\\h+(\\H+):(\\d{1,5})\\h+(.+)");
 
     /** Either would otherwise become part of a folder's name or a password. */
-    private static final Pattern QUOTED_OR_COMMENTED = Pattern.compile("\"[^\"]*\"|'[^']*'|.*\\s#.*");
+    private static final Pattern QUOTED_OR_COMMENTED = Pattern.compile("\"[^\"]*\"|'[^']*'|.*\\h#.*");
 
     private ConfigFile() {}
 

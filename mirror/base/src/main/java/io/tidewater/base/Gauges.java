@@ -26,15 +26,19 @@ public final class Gauges {
     public static final String QUERIES = "queries_total";
     /** Query node: the 99th percentile of query time over the last few seconds. */
     public static final String QUERY_P99_SECONDS = "query_p99_seconds";
+    /** Query node: the process id of its worker for heavy queries. */
+    public static final String WORKER_PID = "worker_process_id";
     /** Store leader: objects in the bucket. */
     public static final String STORE_OBJECTS = "store_objects";
     /** Store leader: bytes in the bucket, each counted once. */
     public static final String STORE_BYTES = "store_bytes";
     /** Every node: its process id. */
     public static final String PID = "process_id";
-    /** Every node: CPU time of its process. */
+    /** Every node: CPU time of its process, and of those that it has started. */
     public static final String CPU_SECONDS = "process_cpu_seconds_total";
-    /** Every node: resident memory, native memory included. */
+    /** Query node: the part of that which its process for shares of large scans has used. */
+    public static final String SHARE_CPU_SECONDS = "share_cpu_seconds_total";
+    /** Every node: resident memory of the same processes, native memory included. */
     public static final String RESIDENT_BYTES = "process_resident_bytes";
     /** Every client of the store: requests sent. */
     public static final String STORE_REQUESTS = "client_store_requests_total";

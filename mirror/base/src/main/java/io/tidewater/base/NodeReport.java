@@ -13,6 +13,15 @@ import java.util.OptionalDouble;
  *     the cluster's status uses
  */
 public record NodeReport(boolean serving, boolean leader, List<String> problems, Map<String, Number> gauges) {
+    /** A role's own report. Its figures are in its node's {@link Metrics}. */
+    public NodeReport(boolean serving, boolean leader, List<String> problems) {
+        this(serving, leader, problems, Map.of());
+    }
+
+    public NodeReport with(Metrics metrics) {
+        return new NodeReport(serving, leader, problems, metrics.gauges());
+    }
+
     public OptionalDouble gauge(String name) {
         Number value = gauges.get(name);
         return value == null ? OptionalDouble.empty() : OptionalDouble.of(value.doubleValue());

@@ -20,6 +20,10 @@ public final class Settings {
             "Log that the source holds for capture, open transactions included. `auto` is 32GB, or less on a small disk.");
     public static final Setting<Long> SOURCE_MAX_PENDING_ROWS =
             count("source.max_pending_rows", "1000000000", "Rows that apply has not reached.");
+    public static final Setting<Long> SOURCE_FOLLOWER_CAPTURE_RATE = count(
+            "source.follower_capture_rate",
+            "5000",
+            "Commits a second from which a follower of the built-in source captures in its leader's place.");
     public static final Setting<String> SOURCE_BASE_ROWS = text(
             "source.base_rows",
             "",
@@ -55,7 +59,7 @@ public final class Settings {
             "PostgreSQL: unread log past which it is decoded in parallel, in stretches of this size. `auto` is 128MB.");
     public static final Setting<Long> SOURCE_CATCH_UP_WORKERS = count(
             "source.catch_up_workers",
-            "3",
+            "4",
             "PostgreSQL: connections that decode such a backlog, each with a temporary slot.");
     public static final Setting<Long> SOURCE_COPY_WORKERS =
             count("source.copy_workers", "4", "PostgreSQL: connections that copy a table at once.");
@@ -81,6 +85,10 @@ public final class Settings {
             "apply.interval", "10s", "How often the target tables move. They move sooner while the mirror catches up.");
     public static final Setting<Duration> CHANGES_RETENTION =
             duration("changes.retention", "7d", "How long applied changes stay in the feed.");
+    public static final Setting<Duration> TABLES_PURGE_WITHIN = duration(
+            "tables.purge_within",
+            "30d",
+            "How soon deleted rows and dropped columns leave the tables' files and indexes. A file that holds some is written again every third of this.");
     public static final Setting<Duration> TABLES_RETENTION = duration(
             "tables.retention", "15m", "How long replaced files stay, and so the longest that one read may last.");
 
@@ -94,11 +102,20 @@ public final class Settings {
     public static final Setting<OptionalLong> QUERY_MEMORY_CACHE = automaticBytes(
             "query.memory_cache",
             "Heap that each query node uses for decoded columns, indexes and masks. `auto` is 40% of `query.heap`.");
+    public static final Setting<Duration> QUERY_ACCESS_TIMEOUT = duration(
+            "query.access_timeout",
+            "1m",
+            "How long a query node that is cut off from a working store trusts its list of users. After that it serves only the owner.");
     public static final Setting<String> QUERY_AGREEMENT = choice(
             "query.agreement",
             "Whether query nodes order reads among themselves: `on`, or `off`, with which each read waits for the store.",
             "on",
             "off");
+    public static final Setting<String> QUERY_BEFORE_DESCRIPTION = choice(
+            "query.before_description",
+            "PostgreSQL: what reads do until capture has described the source: `wait`, or `serve`, which ignores its collations, defaults and row security as 0.2.0 did.",
+            "wait",
+            "serve");
     public static final Setting<Duration> QUERY_HEAD_CHECK_INTERVAL = duration(
             "query.head_check_interval",
             "5ms",
@@ -133,6 +150,10 @@ public final class Settings {
             "auto",
             "Heap for keeping the answers of recurring queries current. `auto` is 20% of `query.heap`, and `0` turns that off.",
             text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.bytes(text)));
+    public static final Setting<Long> QUERY_SCAN_REQUESTS = count(
+            "query.scan_requests",
+            "5",
+            "Large requests that each query node keeps open for its shares of a scan of everything. Each brings about 40 MB/s, and other queries slow down once they fill the machine's link.");
     public static final Setting<Long> QUERY_RESULT_CACHE = add(
             "query.result_cache",
             "64MB",

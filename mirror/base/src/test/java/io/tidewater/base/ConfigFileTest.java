@@ -49,6 +49,15 @@ class ConfigFileTest {
     }
 
     @Test
+    void readsNoBreakSpacesBetweenWords() throws IOException {
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(" = query 127.0.0.1:10000 ", " = query 127.0.0.1:10000 ".replace(' ', '\u00A0')));
+        assertThat(ConfigFile.read(file)).isEqualTo(config);
+    }
+
+    @Test
     void namesTheEncodingThatItNeeds() throws IOException {
         Files.writeString(file, Files.readString(file), StandardCharsets.UTF_16);
         assertThatThrownBy(() -> ConfigFile.read(file))

@@ -6,7 +6,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
-import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
@@ -83,8 +83,8 @@ final class Batcher implements ChangeSink {
     }
 
     @Override
-    public void describeDatabase(long transaction, Attributes attributes) {
-        changesOf(transaction).changeSchema(at -> new SchemaChange.OfDatabase(at, attributes));
+    public void describeDatabase(long transaction, AttributeChange change) {
+        changesOf(transaction).changeSchema(at -> new SchemaChange.OfDatabase(at, change));
     }
 
     @Override

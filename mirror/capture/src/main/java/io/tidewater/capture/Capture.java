@@ -1,7 +1,6 @@
 package io.tidewater.capture;
 
 import io.tidewater.base.Environment;
-import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.UserError;
 import io.tidewater.log.Chain;
@@ -15,7 +14,6 @@ import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -100,21 +98,17 @@ public final class Capture {
     public NodeReport report() {
         Running current = running;
         if (current == null) {
-            return new NodeReport(false, false, problem.stream().toList(), Map.of());
+            return new NodeReport(false, false, problem.stream().toList());
         }
-        MetalogEntry published = current.pipeline().published();
         List<String> problems = Stream.concat(problem.stream(), current.pipeline().problems().stream())
                 .distinct()
                 .toList();
-        return new NodeReport(
-                true,
-                true,
-                problems,
-                Map.of(
-                        Gauges.CAPTURED_POSITION,
-                        published.through().value(),
-                        "captured_rows_total",
-                        published.totalRows()));
+        return new NodeReport(true, true, problems);
+    }
+
+    /** The newest entry, while this one is the writer. Any thread may ask. */
+    public Optional<MetalogEntry> published() {
+        return Optional.ofNullable(running).map(current -> current.pipeline().published());
     }
 
     /** Drops the work in hand. Requests under way may still land, which does no harm. */

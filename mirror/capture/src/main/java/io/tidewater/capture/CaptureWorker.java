@@ -3,18 +3,19 @@ package io.tidewater.capture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Settings;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.state.AppliedReader;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
@@ -57,25 +58,32 @@ public final class CaptureWorker implements Node {
     public static CaptureWorker start(NodeContext context, ObjectStore store, ChangeSource source) {
         CaptureOptions options = CaptureOptions.of(
                 context.get(Settings.CAPTURE_INTERVAL), Runtime.getRuntime().maxMemory());
-        return start(store, context.config().id(), source, options);
+        return start(store, context.config().id(), source, options, context.metrics());
     }
 
-    static CaptureWorker start(ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options) {
+    static CaptureWorker start(
+            ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options, Metrics metrics) {
         CaptureWorker worker = new CaptureWorker(store, mirror, source, options);
+        metrics.watch(
+                Gauges.CAPTURED_POSITION,
+                worker::published,
+                entry -> entry.through().value());
+        metrics.watch("captured_rows_total", worker::published, MetalogEntry::totalRows);
+        metrics.watch(Gauges.CAPTURE_CPU_SECONDS, () -> worker.closed ? Double.NaN : worker.cpuNanos.sum() / 1e9);
         worker.reader.start();
         return worker;
     }
 
     @Override
     public NodeReport report() {
-        NodeReport report = capture.report();
-        Map<String, Number> gauges = new TreeMap<>(report.gauges());
-        gauges.put(Gauges.CAPTURE_CPU_SECONDS, cpuNanos.sum() / 1e9);
-        if (!reader.isAlive() && !closed) {
-            return new NodeReport(
-                    false, false, List.of("Capture has died. See this node's log, and restart it."), gauges);
-        }
-        return new NodeReport(report.serving(), report.leader(), report.problems(), gauges);
+        return reader.isAlive() || closed
+                ? capture.report()
+                : new NodeReport(false, false, List.of("Capture has died. See this node's log, and restart it."));
+    }
+
+    /** See {@link Capture#published}. */
+    public Optional<MetalogEntry> published() {
+        return capture.published().filter(_ -> !closed);
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.tidewater.capture;
 
 import io.tidewater.base.Position;
 import io.tidewater.table.row.Operation;
-import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.util.function.Supplier;
@@ -28,8 +28,7 @@ public interface ChangeSink {
     /** From the commit that sets this to the one that clears it, the table is incomplete and reads of it fail. */
     void setCopying(long transaction, int tableId, boolean copying);
 
-    /** Replaces all attributes of the database. */
-    void describeDatabase(long transaction, Attributes attributes);
+    void describeDatabase(long transaction, AttributeChange change);
 
     /** Positions must rise. A commit without changes only moves the position. The cursor is asked for during the call. */
     void commit(long transaction, Position position, long commitTimeMicros, Supplier<SourceCursor> cursor);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Position;
 import io.tidewater.log.Entry;
 import io.tidewater.log.LogSlot;
@@ -80,12 +81,19 @@ final class CaptureBenchmark implements ChangeSource {
             return FaultyStore.Fault.NONE;
         });
         var metalog = Metalog.chain(memory, CLOCK, PublishedLog.MIRROR);
-        try (CaptureWorker worker = CaptureWorker.start(slow, PublishedLog.MIRROR, source, options)) {
+        var metrics = new Metrics(Environment.SYSTEM);
+        try (CaptureWorker worker = CaptureWorker.start(slow, PublishedLog.MIRROR, source, options, metrics)) {
             CLOCK.sleep(WARM_UP);
             LogSlot slot = metalog.head().orElseThrow().slot();
-            double cpu = -worker.report().gauge(Gauges.CAPTURE_CPU_SECONDS).orElseThrow();
+            double cpu = -worker.report()
+                    .with(metrics)
+                    .gauge(Gauges.CAPTURE_CPU_SECONDS)
+                    .orElseThrow();
             CLOCK.sleep(MEASURED);
-            cpu += worker.report().gauge(Gauges.CAPTURE_CPU_SECONDS).orElseThrow();
+            cpu += worker.report()
+                    .with(metrics)
+                    .gauge(Gauges.CAPTURE_CPU_SECONDS)
+                    .orElseThrow();
             List<Entry> links = metalog.read(slot.next(), Integer.MAX_VALUE);
             List<MetalogEntry> entries = links.stream()
                     .map(link -> MetalogEntry.decode(link.payload()))

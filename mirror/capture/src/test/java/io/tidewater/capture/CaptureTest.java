@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Position;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.Metalog;
@@ -95,7 +96,8 @@ class CaptureTest {
         traffic.commitAll();
         FaultyStore faulty =
                 new FaultyStore(store, (_, key) -> key.startsWith(Metalog.OBJECT_PREFIX) ? Fault.REFUSED : Fault.NONE);
-        try (CaptureWorker worker = CaptureWorker.start(faulty, MIRROR, threaded, OPTIONS)) {
+        var metrics = new Metrics(Environment.SYSTEM);
+        try (CaptureWorker worker = CaptureWorker.start(faulty, MIRROR, threaded, OPTIONS, metrics)) {
             Eventually.until(
                     "the stall is reported",
                     () -> worker.report().problems().toString().contains("cannot upload"));
@@ -103,7 +105,10 @@ class CaptureTest {
             faulty.follow((_, _) -> Fault.NONE);
             Eventually.until("all is published", () -> threaded.publishedPosition == threaded.position());
             assertThat(worker.report().problems()).isEmpty();
-            assertThat(worker.report().gauge(Gauges.CAPTURE_CPU_SECONDS).orElseThrow())
+            assertThat(worker.report()
+                            .with(metrics)
+                            .gauge(Gauges.CAPTURE_CPU_SECONDS)
+                            .orElseThrow())
                     .isPositive();
         }
         assertThat(published().changes).isEqualTo(threaded.committed);

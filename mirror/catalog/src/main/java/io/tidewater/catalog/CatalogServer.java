@@ -4,13 +4,16 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.NodeContext;
-import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.access.AccessStore;
+import io.tidewater.table.state.MirrorState;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +29,26 @@ public final class CatalogServer {
 
     private CatalogServer() {}
 
-    /** Runs on a server that is already bound, until that is stopped. */
-    public static void start(HttpServer server, NodeContext context, ObjectStore store) {
-        var versions = new Versions(context, store);
+    /** Runs on a server that is already bound, until that is stopped.
+     *
+     * @param applied the state that a read of the target tables would see now
+     */
+    public static void start(
+            HttpServer server, NodeContext context, S3ObjectStore store, Supplier<MirrorState> applied) {
+        var versions = new Versions(context, store, applied);
         var readers = new Readers(context.config(), new AccessStore(store, context.environment()));
-        var rest = new RestApi(readers, versions);
-        var files = new FileGateway(context.environment(), store, versions, readers);
-        server.createContext("/", exchange -> serve(exchange, rest::handle, RestApi::refuse));
-        server.createContext("/" + Versions.BUCKET, exchange -> serve(exchange, files::handle, FileGateway::refuse));
+        var connections = new Connections(context, readers, versions);
+        var rest = new RestApi(readers, versions, connections);
+        var files = new FileGateway(context, store, versions, connections);
+        var signing = new RemoteSigning(files, store, store.readSigner());
+        server.createContext(
+                "/",
+                exchange -> serve(
+                        exchange,
+                        RemoteSigning.isAsked(exchange) ? signing::handle : readOnly(rest::handle),
+                        RestApi::refuse));
+        server.createContext(
+                "/" + Versions.BUCKET, exchange -> serve(exchange, readOnly(files::handle), FileGateway::refuse));
         server.setExecutor(Executors.newFixedThreadPool(
                 MAX_REQUESTS, Thread.ofPlatform().name("catalog-", 0).daemon().factory()));
         server.start();
@@ -41,6 +56,11 @@ public final class CatalogServer {
 
     static boolean isHead(HttpExchange exchange) {
         return exchange.getRequestMethod().equals("HEAD");
+    }
+
+    /** Empty if it is absent. */
+    static String header(HttpExchange exchange, String name) {
+        return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
     }
 
     static void send(HttpExchange exchange, int status, String contentType, byte[] body) throws IOException {
@@ -51,15 +71,21 @@ public final class CatalogServer {
         }
     }
 
+    private static HttpHandler readOnly(HttpHandler handler) {
+        return exchange -> {
+            if (!isHead(exchange) && !exchange.getRequestMethod().equals("GET")) {
+                throw new Refusal(
+                        HttpURLConnection.HTTP_FORBIDDEN,
+                        "ForbiddenException",
+                        "The mirror is read-only. Write to the source.");
+            }
+            handler.handle(exchange);
+        };
+    }
+
     private static void serve(HttpExchange exchange, HttpHandler handler, Refuser refuser) throws IOException {
         try (exchange) {
             try {
-                if (!isHead(exchange) && !exchange.getRequestMethod().equals("GET")) {
-                    throw new Refusal(
-                            HttpURLConnection.HTTP_FORBIDDEN,
-                            "ForbiddenException",
-                            "The mirror is read-only. Write to the source.");
-                }
                 handler.handle(exchange);
             } catch (Refusal refusal) {
                 refuser.refuse(exchange, refusal);

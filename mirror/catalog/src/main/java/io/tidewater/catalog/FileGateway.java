@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.xml.XmlEscapers;
 import com.sun.net.httpserver.HttpExchange;
+import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.catalog.Connections.KeyHolder;
 import io.tidewater.catalog.Versions.Pinned;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.MirrorState;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +26,7 @@ final class FileGateway {
     private static final Pattern PATH = Pattern.compile("/" + Versions.BUCKET + "/([^/]+/[^/]+)/.+");
     private static final Pattern ACCESS_KEY = Pattern.compile("Credential=(\\w+)/");
     private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+    private static final String MANIFEST_SUFFIX = ".avro";
     private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
     private static final int PIECE_BYTES = 8 << 20;
 
@@ -31,23 +35,21 @@ final class FileGateway {
     private final Environment environment;
     private final ObjectStore store;
     private final Versions versions;
-    private final Readers readers;
+    private final Connections connections;
+    private final Counter bytesServed;
 
-    FileGateway(Environment environment, ObjectStore store, Versions versions, Readers readers) {
-        this.readers = readers;
-        this.environment = environment;
+    FileGateway(NodeContext context, ObjectStore store, Versions versions, Connections connections) {
+        this.connections = connections;
+        this.environment = context.environment();
+        this.bytesServed = context.metrics().counter("catalog_file_bytes");
         this.store = store;
         this.versions = versions;
     }
 
     void handle(HttpExchange exchange) throws IOException {
-        String path = exchange.getRequestURI().getPath();
-        Pinned pinned = admitted(
-                path, Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), ""));
-        Content content = versions.table(pinned).files().get("s3:/" + path);
-        if (content == null) {
-            throw new Refusal(HttpURLConnection.HTTP_NOT_FOUND, "NoSuchKey", "The table has no such file.");
-        }
+        Matcher key = ACCESS_KEY.matcher(CatalogServer.header(exchange, "Authorization"));
+        Content content = open(
+                exchange.getRequestURI().getPath(), key.find() ? key.group(1) : "", !CatalogServer.isHead(exchange));
         if (CatalogServer.isHead(exchange)) {
             exchange.getResponseHeaders().set("Content-Length", Integer.toString(content.length()));
             exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
@@ -57,7 +59,7 @@ final class FileGateway {
         Span span = range == null ? new Span(0, content.length()) : span(range, content.length());
         // The first piece is read before the status is sent, so that an expired file gives an error and not a cut
         // stream.
-        byte[] piece = piece(pinned, content, span.from(), span.to());
+        byte[] piece = piece(content, span.from(), span.to());
         if (range != null) {
             exchange.getResponseHeaders()
                     .set("Content-Range", "bytes %d-%d/%d".formatted(span.from(), span.to() - 1, content.length()));
@@ -66,42 +68,69 @@ final class FileGateway {
                 range == null ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_PARTIAL, span.to() - span.from());
         exchange.getResponseBody().write(piece);
         for (int at = span.from() + PIECE_BYTES; at < span.to(); at += PIECE_BYTES) {
-            exchange.getResponseBody().write(piece(pinned, content, at, span.to()));
+            exchange.getResponseBody().write(piece(content, at, span.to()));
         }
     }
 
     static void refuse(HttpExchange exchange, Refusal refusal) throws IOException {
+        // PyArrow receives an error into the buffer meant for the file, and parses on into its old contents up to a
+        // NUL.
+        String end = CatalogServer.header(exchange, "User-Agent").startsWith("aws-sdk-cpp") ? "\0" : "";
         CatalogServer.send(
                 exchange,
                 refusal.status,
                 "application/xml",
-                "<Error><Code>%s</Code><Message>%s</Message></Error>"
+                "<Error><Code>%s</Code><Message>%s</Message></Error>%s"
                         .formatted(
                                 refusal.type,
-                                XmlEscapers.xmlContentEscaper().escape(String.valueOf(refusal.getMessage())))
+                                XmlEscapers.xmlContentEscaper().escape(String.valueOf(refusal.getMessage())),
+                                end)
                         .getBytes(UTF_8));
     }
 
-    private Pinned admitted(String path, String authorization) {
+    /** @param reading whether its bytes are read here and now */
+    Content open(String path, String accessKey, boolean reading) {
         Matcher folder = PATH.matcher(path);
-        Matcher key = ACCESS_KEY.matcher(authorization);
-        return (folder.matches() && key.find() ? Pinned.ofFolder(folder.group(1)) : Optional.<Pinned>empty())
-                .filter(pinned -> readers.withTicket(key.group(1), pinned.folder())
-                        .filter(reader ->
-                                reader.grants().covers(versions.table(pinned).schema()))
-                        .isPresent())
-                .orElseThrow(
-                        () -> new Refusal(
-                                HttpURLConnection.HTTP_FORBIDDEN,
-                                "AccessDenied",
-                                "Use the S3 settings that the catalog sent with this table. They end with the grant or the token."));
+        Pinned pinned = (folder.matches() ? Pinned.ofFolder(folder.group(1)) : Optional.<Pinned>empty())
+                .orElseThrow(FileGateway::denied);
+        KeyHolder holder = connections.withAccessKey(accessKey, pinned).orElseThrow(FileGateway::denied);
+        IcebergTable table = versions.table(pinned);
+        if (!holder.reader().grants().covers(table.schema(), pinned.relation().feed())) {
+            throw denied();
+        }
+        Content content = table.files().get("s3:/" + path);
+        if (content == null) {
+            throw new Refusal(HttpURLConnection.HTTP_NOT_FOUND, "NoSuchKey", "The table has no such file.");
+        }
+        Optional<MirrorState> planned = reading && path.endsWith(MANIFEST_SUFFIX)
+                ? Optional.of(versions.at(pinned.version()))
+                : Optional.empty();
+        if (holder.client() instanceof Client.Moving(String _, Connection connection)) {
+            connection.heard();
+            planned.ifPresent(state -> connection.plan(pinned.relation(), state, pinned.forPython()));
+        }
+        return content;
     }
 
-    private byte[] piece(Pinned pinned, Content content, int from, int to) {
+    /** The header that opens files with this key. */
+    static String authorization(String accessKey) {
+        return "AWS4-HMAC-SHA256 Credential=%s/".formatted(accessKey);
+    }
+
+    static Refusal denied() {
+        return new Refusal(
+                HttpURLConnection.HTTP_FORBIDDEN,
+                "AccessDenied",
+                "Use the S3 settings that the catalog sent with this table. They end with the grant or the token.");
+    }
+
+    private byte[] piece(Content content, int from, int to) {
         try {
-            return content.read(environment, store, from, Math.min(PIECE_BYTES, to - from));
+            byte[] piece = content.read(environment, store, from, Math.min(PIECE_BYTES, to - from));
+            bytesServed.increment(piece.length);
+            return piece;
         } catch (MissingFileException _) {
-            throw Versions.expired(pinned.version());
+            throw Versions.expired();
         }
     }
 

@@ -11,9 +11,12 @@ import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.User;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -30,10 +33,12 @@ final class Readers {
     private final AccessStore access;
     private final Supplier<AccessList> recentUsers;
     private final HashFunction signer;
+    private final Predicate<Attributes> awaitsDescription;
 
     Readers(ClusterConfig config, AccessStore access) {
         this.owner = new Reader(User.digest(config.secret(Secret.CATALOG_TOKEN)), Grants.OWNER);
         this.access = access;
+        this.awaitsDescription = Description.isAwaited(config);
         this.recentUsers = Suppliers.memoizeWithExpiration(access::refresh, TICKET_RECHECK);
         this.signer = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8));
     }
@@ -43,6 +48,11 @@ final class Readers {
         return all(access::refresh)
                 .filter(it -> it.tokenDigest().equals(digest))
                 .findFirst();
+    }
+
+    /** Whether it is not yet known which tables the reader's grant of all leaves out. */
+    boolean mustWait(Reader reader, Attributes database) {
+        return reader.grants().dependsOnRestrictions() && awaitsDescription.test(database);
     }
 
     String ticket(Reader reader, String subject) {

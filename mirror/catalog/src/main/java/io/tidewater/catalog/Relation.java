@@ -1,5 +1,6 @@
 package io.tidewater.catalog;
 
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -16,5 +17,10 @@ record Relation(int tableId, boolean feed) {
                                 && name.equals(table.schema().name() + (feed ? FEED_SUFFIX : "")))
                         .map(table -> new Relation(table.id(), feed)))
                 .findFirst();
+    }
+
+    String name(MirrorState state) {
+        TableSchema table = state.table(tableId).schema();
+        return table.namespace() + "." + table.name() + (feed ? FEED_SUFFIX : "");
     }
 }

@@ -3,12 +3,13 @@ package io.tidewater.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.base.Splitter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import io.tidewater.base.Json;
 import io.tidewater.catalog.Readers.Reader;
 import io.tidewater.catalog.Versions.Pinned;
+import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -23,15 +24,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The reading part of Iceberg's REST catalog protocol. {@code /v1/config} puts the newest version into the prefix of all
- * later requests, so that one client sees every table at one position. The prefix is signed, so that nobody reaches back
- * to a version from before they connected, in which a column was not yet dropped or a table not yet restricted.
- */
+/** The reading part of Iceberg's REST catalog protocol. */
 final class RestApi {
     private static final Pattern ROUTE =
-            Pattern.compile("/v1/v(\\d{1,18}(?:-\\w+)?)/namespaces(?:/([^/]+)(/tables(?:/([^/]+))?)?)?/?");
+            Pattern.compile("/v1/([^/]+)/namespaces(?:/([^/]+)(/tables(?:/([^/]+))?)?)?/?");
     private static final List<String> ENDPOINTS = List.of(
             "GET /v1/{prefix}/namespaces",
             "GET /v1/{prefix}/namespaces/{namespace}",
@@ -42,8 +40,10 @@ final class RestApi {
 
     private final Readers readers;
     private final Versions versions;
+    private final Connections connections;
 
-    RestApi(Readers readers, Versions versions) {
+    RestApi(Readers readers, Versions versions, Connections connections) {
+        this.connections = connections;
         this.readers = readers;
         this.versions = versions;
     }
@@ -74,8 +74,7 @@ final class RestApi {
     }
 
     private Reader reader(HttpExchange exchange) {
-        String token = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
-                .replaceFirst("^Bearer ", "");
+        String token = CatalogServer.header(exchange, "Authorization").replaceFirst("^Bearer ", "");
         return readers.withToken(token)
                 .orElseThrow(() -> new Refusal(
                         HttpURLConnection.HTTP_UNAUTHORIZED,
@@ -86,12 +85,12 @@ final class RestApi {
     private Map<String, ?> answer(HttpExchange exchange, Reader reader) {
         String path = exchange.getRequestURI().getRawPath();
         if (path.equals("/v1/config")) {
-            long version = versions.newest().version().value();
+            boolean pinned = hasParameter(exchange, "warehouse=pinned(&|$)");
             return Map.of(
                     "defaults",
                     Map.of(),
                     "overrides",
-                    Map.of("prefix", "v" + version + "-" + readers.ticket(reader, "v" + version)),
+                    Map.of("prefix", connections.newPrefix(reader, pinned)),
                     "endpoints",
                     ENDPOINTS);
         }
@@ -102,12 +101,26 @@ final class RestApi {
                     "BadRequestException",
                     "The catalog has no such path. Start from /v1/config, and use the prefix that it gives.");
         }
-        List<String> prefix = Splitter.on('-').splitToList(route.group(1));
-        long version = Long.parseLong(prefix.getFirst());
-        if (!readers.issued(reader, "v" + version, prefix.getLast())) {
-            throw Versions.expired(version);
+        Client client = connections.withPrefix(reader, route.group(1));
+        String namespace = decoded(route.group(2));
+        String name = decoded(route.group(4));
+        MirrorState state = switch (client) {
+            case Client.Fixed fixed -> versions.at(fixed.version());
+            case Client.Moving moving ->
+                name.isEmpty() || CatalogServer.isHead(exchange)
+                        ? versions.newest()
+                        : moving.connection().load(namespace, name, isEngine(exchange));
+        };
+        if (readers.mustWait(reader, state.database())) {
+            throw new Refusal(
+                    HttpURLConnection.HTTP_BAD_REQUEST,
+                    "SourceIsNotDescribed",
+                    "A grant of all tables cannot be used yet: %s. %s Try again then."
+                            .formatted(Description.LACKING, Description.REMEDY));
         }
-        MirrorState state = versions.at(version);
+        if (!name.isEmpty()) {
+            return load(exchange, reader, client, state, namespace, name);
+        }
         Map<String, List<String>> names = state.tables().values().stream()
                 .filter(table -> reader.grants().covers(table.schema()) && !table.copying())
                 .map(TableState::schema)
@@ -117,15 +130,10 @@ final class RestApi {
                         Collectors.mapping(TableSchema::name, Collectors.toList())));
         names.putIfAbsent("public", List.of());
         if (route.group(2) == null) {
-            boolean nested = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
-                    .matches("(.*&)?parent=[^&].*");
+            boolean nested = hasParameter(exchange, "parent=[^&]");
             return Map.of(
                     "namespaces",
                     nested ? List.of() : names.keySet().stream().map(List::of).toList());
-        }
-        String namespace = URLDecoder.decode(route.group(2), UTF_8);
-        if (route.group(4) != null) {
-            return load(exchange, reader, state, namespace, URLDecoder.decode(route.group(4), UTF_8));
         }
         List<String> tables = names.get(namespace);
         if (tables == null) {
@@ -140,12 +148,26 @@ final class RestApi {
                         "identifiers",
                         tables.stream()
                                 .sorted()
-                                .map(name -> Map.of("namespace", List.of(namespace), "name", name))
+                                .map(table -> Map.of("namespace", List.of(namespace), "name", table))
                                 .toList());
     }
 
+    private static boolean hasParameter(HttpExchange exchange, String pattern) {
+        return Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")
+                .matches("(.*&)?" + pattern + ".*");
+    }
+
+    private static String decoded(@Nullable String segment) {
+        return segment == null ? "" : URLDecoder.decode(segment, UTF_8);
+    }
+
+    /** Whether the client is Iceberg's Java library, as in Spark, Flink and Trino. */
+    private static boolean isEngine(HttpExchange exchange) {
+        return CatalogServer.header(exchange, "X-Client-Version").startsWith("Apache Iceberg");
+    }
+
     private Map<String, ?> load(
-            HttpExchange exchange, Reader reader, MirrorState state, String namespace, String name) {
+            HttpExchange exchange, Reader reader, Client client, MirrorState state, String namespace, String name) {
         Relation relation = Relation.named(state, namespace, name)
                 .orElseThrow(() -> new Refusal(
                         HttpURLConnection.HTTP_NOT_FOUND,
@@ -155,44 +177,46 @@ final class RestApi {
                                         namespace,
                                         name,
                                         state.applied().position().value())));
-        if (!reader.grants().covers(state.table(relation.tableId()).schema())) {
+        if (!reader.grants().covers(state.table(relation.tableId()).schema(), relation.feed())) {
             throw new Refusal(
                     HttpURLConnection.HTTP_FORBIDDEN, "ForbiddenException", "This user may not read " + name + ".");
         }
-        if (state.table(relation.tableId()).copying()) {
+        if (state.table(relation.tableId()).copying()
+                || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
             throw new Refusal(
-                    HttpURLConnection.HTTP_CONFLICT,
+                    HttpURLConnection.HTTP_BAD_REQUEST,
                     "TableIsBeingCopied",
-                    name + " is still being copied. Connect again later.");
+                    name + " is still being copied. Try again later.");
         }
         var pinned = new Pinned(
                 state.version().value(),
                 relation,
-                String.valueOf(exchange.getRequestHeaders().getFirst("User-Agent"))
-                        .startsWith("PyIceberg"));
+                CatalogServer.header(exchange, "User-Agent").startsWith("PyIceberg"));
         IcebergTable table = versions.table(pinned);
-        String endpoint = (exchange instanceof HttpsExchange ? "https://" : "http://")
-                + exchange.getRequestHeaders().getFirst("Host");
         return Map.of(
                 "metadata-location",
                 table.metadataLocation(),
                 "metadata",
                 new RawValue(TableMetadataParser.toJson(table.metadata())),
                 "config",
-                Map.of(
-                        "s3.endpoint",
-                        endpoint,
-                        "s3.path-style-access",
-                        "true",
-                        "s3.region",
-                        "us-east-1",
-                        "client.region",
-                        "us-east-1",
-                        "s3.access-key-id",
-                        readers.ticket(reader, pinned.folder()),
-                        "s3.session-token",
-                        "unused",
-                        "s3.secret-access-key",
-                        "unused"));
+                fileSettings(exchange, connections.accessKey(reader, client, pinned)));
+    }
+
+    private static Map<String, String> fileSettings(HttpExchange exchange, String accessKey) {
+        Map<String, String> settings = new TreeMap<>();
+        String endpoint =
+                (exchange instanceof HttpsExchange ? "https://" : "http://") + CatalogServer.header(exchange, "Host");
+        settings.put("s3.endpoint", endpoint);
+        settings.put("s3.path-style-access", "true");
+        settings.put("s3.region", "us-east-1");
+        settings.put("client.region", "us-east-1");
+        settings.put("s3.access-key-id", accessKey);
+        settings.put("s3.session-token", "unused");
+        settings.put("s3.secret-access-key", "unused");
+        String delegation = CatalogServer.header(exchange, "X-Iceberg-Access-Delegation");
+        if (isEngine(exchange) && (delegation.isEmpty() || delegation.contains("remote-signing"))) {
+            settings.putAll(RemoteSigning.settings(endpoint, accessKey));
+        }
+        return settings;
     }
 }

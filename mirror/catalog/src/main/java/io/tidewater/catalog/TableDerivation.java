@@ -103,7 +103,8 @@ final class TableDerivation {
                         .build(),
                 _ -> null);
         PartitionSpec spec = PartitionSpec.unpartitioned();
-        for (Part part : feed ? feedParts() : targetParts()) {
+        List<Part> parts = feed ? feedParts() : targetParts();
+        for (Part part : parts.isEmpty() ? List.of(placeholder()) : parts) {
             String path = "%s/data/%d.parquet".formatted(location, files.size());
             files.put(path, part.content());
             snapshot.addRows(DataFiles.builder(spec)
@@ -184,7 +185,7 @@ final class TableDerivation {
 
     private List<Part> feedParts() {
         return table.feed()
-                .steps()
+                .steps(page -> page.read(environment, store))
                 .filter(step -> step.lastPosition().isAtOrAfter(table.feed().oldestPosition()))
                 .map(step -> switch (step) {
                     case Segment segment -> part(segment.file(), segment.resolve(columns), expiredRows(segment));
@@ -209,23 +210,37 @@ final class TableDerivation {
 
     /** A truncation is a step in the log and a row in the feed, so it gets a file of that one row. */
     private Part truncationRow(Truncation truncation) {
-        Map<Column, Value> values = Map.of(
-                ChangeColumns.POSITION,
+        return oneRow(
+                Map.of(
+                        ChangeColumns.POSITION,
                         new Value.OfLong(truncation.commit().position().value()),
-                ChangeColumns.SEQUENCE, new Value.OfLong(truncation.sequence()),
-                ChangeColumns.COMMIT_TIME, new Value.OfLong(truncation.commit().timeMicros()),
-                ChangeColumns.OPERATION, new Value.OfBytes("truncate".getBytes(UTF_8)));
-        var row = new RowBlock(columns.stream()
+                        ChangeColumns.SEQUENCE,
+                        new Value.OfLong(truncation.sequence()),
+                        ChangeColumns.COMMIT_TIME,
+                        new Value.OfLong(truncation.commit().timeMicros()),
+                        ChangeColumns.OPERATION,
+                        new Value.OfBytes("truncate".getBytes(UTF_8))),
+                Mask.NONE);
+    }
+
+    /** A deleted row gives an empty table a manifest. Without one, its scans would be planned unseen by {@link Connection}. */
+    private Part placeholder() {
+        return oneRow(Map.of(ChangeColumns.POSITION, new Value.OfLong(0)), Mask.of(0));
+    }
+
+    private Part oneRow(Map<Column, Value> values, Mask hidden) {
+        List<Column> all = ChangeColumns.of(table.schema());
+        var row = new RowBlock(all.stream()
                 .map(column -> {
                     VectorBuilder vector = VectorBuilder.of(column.type(), 1);
                     vector.addValue(values.get(column));
                     return vector.build();
                 })
                 .toList());
-        EncodedFile file = new ParquetWriter(columns, List.of(ChangeColumns.POSITION.id()))
+        EncodedFile file = new ParquetWriter(all, List.of(ChangeColumns.POSITION.id()))
                 .append(row)
                 .finish();
-        return new Part(file.unplaced(), new Content.Derived(file.bytes()), Mask.NONE);
+        return new Part(file.unplaced(), new Content.Derived(file.bytes()), hidden);
     }
 
     private boolean isSuppliedBySchema(Column column, Optional<Value> missing) {

@@ -2,23 +2,30 @@ package io.tidewater.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.VersionEntry;
 import io.tidewater.table.state.VersionReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The mirror's versions and their Iceberg tables, derived when first asked for. */
-final class Versions {
+final class Versions implements Connection.History {
+    static final String LOAD_AGAIN =
+            "Load the table again: in Spark with REFRESH TABLE, which cache-enabled=false makes needless.";
+
     /** The bucket in which the catalog's clients see its files. */
     static final String BUCKET = "tidewater-catalog";
 
@@ -26,7 +33,10 @@ final class Versions {
     /** So soon after a version expires, its name stops working. */
     private static final Duration RECHECK = Duration.ofSeconds(10);
 
-    private static final Duration KEPT_FOR = Duration.ofMinutes(5);
+    private static final int MAX_VERSIONS = 256;
+    private static final Duration COPY_KEPT_FOR = Duration.ofMinutes(1);
+    /** The share of its life for which a version stands in for later ones with the same applied batch. */
+    private static final int REUSED_PART = 16;
 
     /**
      * One relation at one version. Its folder is also what a file ticket covers.
@@ -58,17 +68,21 @@ final class Versions {
         }
     }
 
+    private record Offered(MirrorState state, long sinceNanos) {}
+
     private final NodeContext context;
     private final ObjectStore store;
+    private final Supplier<MirrorState> applied;
     private final VersionReader reader;
-    private final ReentrantLock polling = new ReentrantLock();
-    /** Each was reached from the one before, and shares with it all that did not change. */
-    private final Cache<Long, MirrorState> followed =
-            Caffeine.newBuilder().maximumSize(64).expireAfterAccess(KEPT_FOR).build();
-    /** Each was loaded from a checkpoint, and is a whole copy. */
-    private final Cache<Long, MirrorState> loaded = Caffeine.newBuilder()
-            .maximumSize(2)
-            .expireAfterAccess(KEPT_FOR)
+    private final Duration retention;
+    private final AtomicReference<Offered> offered = new AtomicReference<>();
+    /** The query node's own states. Each shares with the next all that did not change. */
+    private final Cache<Long, MirrorState> followed;
+    /** A whole copy, for a client of a version that this process never followed. One is loaded at a time. */
+    private final Cache<Long, MirrorState> copy = Caffeine.newBuilder()
+            .maximumSize(1)
+            .expireAfterAccess(COPY_KEPT_FOR)
+            .scheduler(Scheduler.systemScheduler())
             .executor(Runnable::run)
             .build();
 
@@ -80,34 +94,61 @@ final class Versions {
             .expireAfterAccess(Duration.ofMinutes(5))
             .build();
 
-    Versions(NodeContext context, ObjectStore store) {
+    /** @param applied the state that a read of the target tables would see now */
+    Versions(NodeContext context, ObjectStore store, Supplier<MirrorState> applied) {
         this.context = context;
         this.store = store;
-        this.reader =
+        this.applied = applied;
+        reader =
                 new VersionReader(context.environment(), store, context.config().id());
+        retention = context.get(Settings.TABLES_RETENTION);
+        followed = Caffeine.newBuilder()
+                .maximumSize(MAX_VERSIONS)
+                .expireAfterWrite(retention)
+                .scheduler(Scheduler.systemScheduler())
+                .build();
     }
 
-    /** No older than any version that was the newest when this call began. */
-    MirrorState newest() {
-        polling.lock();
-        try {
-            MirrorState state = reader.poll();
-            followed.put(state.version().value(), state);
-            unexpired.put(state.version().value(), true);
-            return state;
-        } finally {
-            polling.unlock();
+    /** Most versions are heartbeats, so clients share one for each applied batch, and the tables derived from it. */
+    @Override
+    public MirrorState newest() {
+        var latest = new Offered(applied.get(), context.environment().nanoTime());
+        MirrorState state = offered.updateAndGet(last -> last != null
+                                && last.state.applied().equals(latest.state.applied())
+                                && latest.sinceNanos - last.sinceNanos < retention.toNanos() / REUSED_PART
+                        ? last
+                        : latest)
+                .state;
+        followed.put(state.version().value(), state);
+        unexpired.put(state.version().value(), true);
+        return state;
+    }
+
+    @Override
+    public Optional<MirrorState> find(long version) {
+        if (!unexpired.get(version, this::isWithinRetention)) {
+            return Optional.empty();
         }
+        return Optional.ofNullable(followed.getIfPresent(version)).or(() -> loadCopy(version));
+    }
+
+    /** Its entry outlasts its files, so its age decides, by the clock that cleanup goes by. */
+    private boolean isWithinRetention(long version) {
+        return reader.entry(new LogSlot(version))
+                .map(entry -> VersionEntry.decode(entry.payload()).clockMillis())
+                .filter(written -> applied.get().clockMillis() - written <= retention.toMillis())
+                .isPresent();
+    }
+
+    private synchronized Optional<MirrorState> loadCopy(long version) {
+        Optional<MirrorState> state =
+                Optional.ofNullable(copy.getIfPresent(version)).or(() -> reader.load(new LogSlot(version)));
+        state.ifPresent(found -> copy.put(version, found));
+        return state;
     }
 
     MirrorState at(long version) {
-        if (!unexpired.get(version, _ -> reader.entry(new LogSlot(version)).isPresent())) {
-            throw expired(version);
-        }
-        MirrorState known = followed.getIfPresent(version);
-        return known != null
-                ? known
-                : loaded.get(version, _ -> reader.load(new LogSlot(version)).orElseThrow(() -> expired(version)));
+        return find(version).orElseThrow(Versions::expired);
     }
 
     IcebergTable table(Pinned pinned) {
@@ -121,17 +162,18 @@ final class Versions {
                                 pinned.forPython())
                         .derive(context.config().id(), "s3://" + BUCKET + "/" + pinned.folder());
             } catch (MissingFileException _) {
-                throw expired(pinned.version());
+                throw expired();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
     }
 
-    static Refusal expired(long version) {
+    static Refusal expired() {
         return new Refusal(
-                HttpURLConnection.HTTP_GONE,
+                HttpURLConnection.HTTP_BAD_REQUEST,
                 "VersionExpired",
-                "Version %d has outlived tables.retention. Connect again for a newer one.".formatted(version));
+                "This position has outlived tables.retention. " + LOAD_AGAIN
+                        + " A pinned catalog must be opened again.");
     }
 }

@@ -24,6 +24,11 @@ public interface Catalog {
         return false;
     }
 
+    /** Whether all the table's rows are in partitions, which {@code ONLY} leaves out. */
+    default boolean isPartitioned(Relation.Table table) {
+        return false;
+    }
+
     default Collations collations() {
         return Collations.BUILT_IN;
     }

@@ -1,12 +1,17 @@
 package io.tidewater.dialect;
 
+import io.tidewater.dialect.JavaFunction.Carrier;
+import io.tidewater.dialect.collation.Leaders;
+import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.render.EngineErrors;
+import io.tidewater.dialect.render.LeadingKeys;
 import io.tidewater.pgwire.PgException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +30,26 @@ public final class Engine {
     }
 
     public static List<JavaFunction> functions() {
-        return FunctionTable.exports().stream()
+        Stream<JavaFunction> exported = FunctionTable.exports().stream()
                 .map(export -> new JavaFunction(
                         export.operation().name(),
                         export.parameters().stream().map(Carriers::of).toList(),
                         Carriers.of(export.result()),
                         (index, carried) ->
                                 Carriers.read(carried, export.parameters().get(index)),
-                        values -> call(export, values)))
-                .toList();
+                        values -> call(export, values)));
+        return Stream.concat(exported, Stream.of(leadingKey())).toList();
+    }
+
+    /** The rows of a chunk that share the reading of its last argument compete with each other. */
+    private static JavaFunction leadingKey() {
+        return new JavaFunction(
+                LeadingKeys.FUNCTION,
+                List.of(Carrier.VARCHAR, Carrier.VARCHAR, Carrier.BIGINT),
+                Carrier.VARCHAR,
+                (_, carried) -> carried instanceof Long wanted ? new Leaders(wanted) : carried,
+                values -> carrying(() ->
+                        CollatedFunctions.leadingKey((String) values[0], (String) values[1], (Leaders) values[2])));
     }
 
     /** The error that PostgreSQL would have raised in place of the engine's. */
@@ -47,10 +63,16 @@ public final class Engine {
     }
 
     private static @Nullable Object call(FunctionTable.Export export, Object[] values) {
-        try {
+        return carrying(() -> {
             var arguments = new Operation.Arguments(values.length, i -> values[i]);
             Object result = Evaluator.run(export.operation(), arguments, export.result());
             return result == null ? null : Carriers.write(result, export.result());
+        });
+    }
+
+    private static @Nullable Object carrying(Supplier<@Nullable Object> body) {
+        try {
+            return body.get();
         } catch (PgException e) {
             throw carry(e);
         }

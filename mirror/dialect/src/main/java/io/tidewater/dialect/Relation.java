@@ -1,7 +1,10 @@
 package io.tidewater.dialect;
 
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a query can select from. */
@@ -28,8 +31,37 @@ public sealed interface Relation {
     /** A column that the table has at the source alone. Its {@code id} gives its place among the others. */
     record Excluded(int id, String name) {}
 
-    /** A query in PostgreSQL's dialect. */
+    /** One of the server's own views, as a query in PostgreSQL's dialect. */
     record View(String schema, String name, String sql) implements Relation {}
+
+    /**
+     * A view of the source. Its query can read its {@code inputs} and nothing else.
+     *
+     * @param invoker whether its reader needs grants on its inputs
+     * @param barrier whether its reader's conditions may see only the rows that it shows
+     */
+    record SourceView(
+            String schema,
+            String name,
+            String sql,
+            List<ResultColumn> columns,
+            List<Bound> inputs,
+            boolean invoker,
+            boolean barrier)
+            implements Relation {
+        public static PgException refusal(String view, String reason) {
+            return new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "view \"%s\" cannot be read here: %s".formatted(view, reason));
+        }
+    }
+
+    record Name(String schema, String name) {}
+
+    /** A relation as a view's query calls it, and as the catalog does now. */
+    record Bound(Name then, Name now, List<BoundColumn> columns) {}
+
+    /** @param now empty if the column has been dropped or is not mirrored */
+    record BoundColumn(String then, Optional<String> now) {}
 
     /** A column, which filters know by its {@code id}. */
     record Attribute(int id, String name, SqlType type, long collation) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
  * A query in the engine's dialect. It is immutable, and depends on its {@link Translator.Request} alone.
  *
  * @param plan what the SQL was written from
+ * @param guarded the relations that its reader needs grants on, which leaves out most that only a view reads
  * @param isVolatile whether two runs on the same rows with the same binding may differ
  */
 public record Translation(
@@ -17,6 +18,7 @@ public record Translation(
         List<SqlType> parameterTypes,
         List<ResultColumn> columns,
         List<ScanPlan> scans,
+        List<Relation> guarded,
         boolean isVolatile,
         Function<Execution, Binding> binder) {
 

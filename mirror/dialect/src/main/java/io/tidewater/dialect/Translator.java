@@ -11,11 +11,13 @@ import io.tidewater.dialect.pushdown.ScanHints;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.render.PlanWriter;
 import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,24 +45,35 @@ public final class Translator {
     public static Translation translate(Request request) {
         try {
             ConventionRules.checkStatement(request.conventions(), request.sql());
-            return translate(
-                    Analysis.of(
-                            Parser.query(request.sql()),
-                            request.parameterOids(),
-                            request.conventions(),
-                            request.catalog()),
-                    request.catalog());
+            Analysis.Result query = Analysis.of(
+                    Parser.query(request.sql()), request.parameterOids(), request.conventions(), request.catalog());
+            return write(
+                    query.plan(),
+                    query.parameterTypes(),
+                    query.columns(),
+                    query.guarded(),
+                    request.catalog()::appliesFilters);
         } catch (StackOverflowError e) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", e);
         }
     }
 
-    private static Translation translate(Analysis.Result query, Catalog catalog) {
-        var exact = new ExactConditions(catalog);
+    /** Of a plan that was made from a translated one, with the same parameters. It keeps that one's result columns. */
+    public static Translation derived(Translation from, Plan.Select plan, Predicate<Relation.Table> appliesFilters) {
+        return write(plan, from.parameterTypes(), from.columns(), from.guarded(), appliesFilters);
+    }
+
+    private static Translation write(
+            Plan.Select plan,
+            List<SqlType> parameterTypes,
+            List<ResultColumn> columns,
+            List<Relation> guarded,
+            Predicate<Relation.Table> appliesFilters) {
+        var exact = new ExactConditions(appliesFilters);
         var writer = new PlanWriter(exact::takeFrom);
-        String sql = writer.whole(query.plan());
+        String sql = writer.whole(plan);
         List<Plan.Scan> scans = writer.scans();
-        List<ScanHints> hints = Pushdown.of(query.plan(), scans);
+        List<ScanHints> hints = Pushdown.of(plan, scans);
         exact.addTo(scans, hints);
         List<ScanPlan> scanPlans = IntStream.range(0, scans.size())
                 .mapToObj(i -> new ScanPlan(
@@ -71,11 +84,12 @@ public final class Translator {
                 .toList();
         List<Expr> parameters = writer.parameters();
         return new Translation(
-                query.plan(),
+                plan,
                 sql,
-                query.parameterTypes(),
-                query.columns(),
+                parameterTypes,
+                columns,
                 scanPlans,
+                guarded,
                 writer.isVolatile(),
                 execution -> bind(Evaluator.of(execution), parameters, hints));
     }

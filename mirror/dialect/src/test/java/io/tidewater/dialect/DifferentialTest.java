@@ -33,7 +33,8 @@ class DifferentialTest {
 
     @BeforeAll
     static void load() throws SQLException {
-        server = TestPostgres.start(15, "jit = off");
+        // New statistics would change PostgreSQL's plans in mid-test, and with them its answers to a few idioms.
+        server = TestPostgres.start(15, "jit = off", "autovacuum = off");
         Corpus.createDatabase(server, "shop");
         postgres = server.connect("shop");
         Corpus.createShop(postgres);

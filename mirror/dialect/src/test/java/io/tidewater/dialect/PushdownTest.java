@@ -53,11 +53,20 @@ class PushdownTest {
                 "SELECT * FROM a LEFT JOIN b USING (owner) WHERE b.id IS NULL",
                 "SELECT * FROM b WHERE NOT EXISTS (SELECT FROM a WHERE a.id = b.id AND a.id = 7)",
                 "SELECT * FROM (SELECT id FROM b LIMIT 5) t WHERE id = 7",
+                "SELECT * FROM b WHERE at AT TIME ZONE note = '2024-01-01'",
                 "SELECT * FROM (SELECT id, rank() OVER (ORDER BY at) FROM b) t WHERE id = 7",
                 "WITH twice AS (SELECT * FROM b) SELECT * FROM twice x, twice y WHERE x.id = 7"
             })
     void aConditionThatWouldChangeTheAnswerDoesNot(String sql) {
         assertThat(bounds(sql, "b").filter()).isEqualTo(Filter.TRUE);
+    }
+
+    @Test
+    void aTableThatIsReadTwiceKeepsWhatEitherReaderNeeds() {
+        String sql =
+                "WITH twice AS (SELECT id, count(*) FROM b GROUP BY id) SELECT * FROM twice x, twice y WHERE x.id = 7 AND y.id = 8";
+
+        assertThat(bounds(sql, "b").filter()).isEqualTo(new Filter.Or(List.of(ID_IS_7, Filter.equal(ID, number(8)))));
     }
 
     @Test
@@ -79,6 +88,16 @@ class PushdownTest {
                         .filter())
                 .isEqualTo(Filter.TRUE);
         assertThat(bounds("SELECT * FROM a WHERE id = 7.5", "a").filter()).isEqualTo(Filter.FALSE);
+    }
+
+    @Test
+    void aComputedColumnDoesNotKeepConditionsFromTheScan() {
+        assertThat(bounds("SELECT max(next) FROM generated WHERE id = 7", "generated")
+                        .filter())
+                .isEqualTo(ID_IS_7);
+        assertThat(bounds("SELECT 1 FROM a LEFT JOIN generated g USING (owner) WHERE g.id IS NULL", "generated")
+                        .filter())
+                .isEqualTo(Filter.TRUE);
     }
 
     @Test

@@ -27,9 +27,16 @@ final class SmallCatalog implements Catalog {
 
     @Override
     public Optional<Relation> relation(String schema, String name) {
-        return Set.of("a", "b").contains(name)
+        return Set.of("a", "b", "generated").contains(name)
                 ? Optional.of(new Relation.Table("public", name, COLUMNS, List.of(ID)))
                 : Optional.empty();
+    }
+
+    @Override
+    public List<Relation.Computed> computedColumns(Relation.Table table) {
+        return table.name().equals("generated")
+                ? List.of(new Relation.Computed(NOTE + 1, "next", SqlType.INT8, "id + 1"))
+                : List.of();
     }
 
     @Override

@@ -1,12 +1,17 @@
 package io.tidewater.objects;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.tidewater.base.Outage;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,13 +41,18 @@ final class Endpoints implements AutoCloseable {
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int MAX_CONNECTIONS = 512;
 
+    private static final int REMEMBERED_OBJECTS = 32_768;
+
     private final SdkHttpClient http;
     private final List<Endpoint> all;
+    private final Cache<String, List<Endpoint>> holders =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_OBJECTS).build();
     private final long shunNanos;
     private final Outage outage = new Outage();
     private volatile @Nullable RuntimeException unanswered;
 
     private static final class Endpoint {
+        final String address;
         final AbsentKeys absentKeys;
         final Supplier<S3Client> client;
         final AtomicInteger inFlight = new AtomicInteger();
@@ -50,7 +60,8 @@ final class Endpoints implements AutoCloseable {
         volatile long shunnedUntil = System.nanoTime();
         volatile boolean suspect;
 
-        Endpoint(SdkHttpClient http, Function<SdkHttpClient, S3Client> client) {
+        Endpoint(String address, SdkHttpClient http, Function<SdkHttpClient, S3Client> client) {
+            this.address = address;
             absentKeys = new AbsentKeys(http);
             this.client = Suppliers.memoize(() -> client.apply(absentKeys));
         }
@@ -72,18 +83,33 @@ final class Endpoints implements AutoCloseable {
                 .socketTimeout(location.endpoints().size() > 1 ? silence : SILENCE_ALONE)
                 .build());
         all = location.endpoints().isEmpty()
-                ? List.of(new Endpoint(http, via -> client(via, location, null, credentials)))
+                ? List.of(new Endpoint("", http, via -> client(via, location, null, credentials)))
                 : location.endpoints().stream()
-                        .map(uri -> new Endpoint(http, via -> client(via, location, uri, credentials)))
+                        .map(uri ->
+                                new Endpoint(uri.getAuthority(), http, via -> client(via, location, uri, credentials)))
                         .toList();
     }
 
-    /** While no address answers, most calls are not sent, and fail as the last one did. */
-    <T> T call(BiFunction<S3Client, AbsentKeys, T> request) {
+    /** Takes a reply's {@link S3ObjectStore#HOLDERS}. */
+    void noteHolders(String key, String addresses) {
+        holders.put(
+                key,
+                Splitter.on(',')
+                        .splitToStream(addresses)
+                        .flatMap(address -> all.stream().filter(endpoint -> endpoint.address.equals(address)))
+                        .toList());
+    }
+
+    /**
+     * While no address answers, most calls are not sent, and fail as the last one did.
+     *
+     * @param reads the object whose bytes it reads, if it is best sent to one of their holders
+     */
+    <T> T call(@Nullable String reads, BiFunction<S3Client, AbsentKeys, T> request) {
         if (!outage.admits(System.nanoTime())) {
             throw Objects.requireNonNull(unanswered);
         }
-        Endpoint endpoint = choose();
+        Endpoint endpoint = chooseFor(reads);
         if (endpoint.inFlight.getAndIncrement() == 0) {
             endpoint.lastProgress = System.nanoTime();
         }
@@ -115,6 +141,23 @@ final class Endpoints implements AutoCloseable {
     @Override
     public void close() {
         http.close();
+    }
+
+    /** Where a read of the object would be sent now, as host and port. Empty for Amazon's own address. */
+    String addressFor(String key) {
+        return chooseFor(key).address;
+    }
+
+    private Endpoint chooseFor(@Nullable String reads) {
+        return Optional.ofNullable(reads).flatMap(this::chooseHolder).orElseGet(this::choose);
+    }
+
+    /** The first of the least busy, so that one page cache serves an object and a hedge still goes elsewhere. */
+    private Optional<Endpoint> chooseHolder(String key) {
+        long now = System.nanoTime();
+        return Objects.requireNonNullElse(holders.getIfPresent(key), List.<Endpoint>of()).stream()
+                .filter(endpoint -> endpoint.looksWell(now))
+                .min(Comparator.comparingInt(endpoint -> endpoint.inFlight.get()));
     }
 
     private Endpoint choose() {

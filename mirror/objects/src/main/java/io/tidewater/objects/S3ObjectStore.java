@@ -9,6 +9,7 @@ import com.google.common.io.ByteStreams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +45,12 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** An {@link ObjectStore} on any S3 service, the built-in one included. */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    /**
+     * A header of the built-in store's replies: the addresses of the nodes that have the object on their own disks. Any other
+     * node has to fetch it from them, which about triples the store's work.
+     */
+    public static final String HOLDERS = "Tidewater-Holders";
+
     private static final int MAX_KEYS_PER_PAGE = 1000;
     private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
@@ -58,6 +64,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             CacheBuilder.newBuilder().maximumSize(1000).<String, Boolean>build().asMap());
 
     private final S3Location location;
+    private final AwsCredentialsProvider credentials;
     private final Endpoints endpoints;
     private final UploadHeaders uploadHeaders;
     private final LongAdder requests = new LongAdder();
@@ -77,6 +84,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             UploadHeaders uploadHeaders) {
         this.uploadHeaders = uploadHeaders;
         this.location = location;
+        this.credentials = credentials;
         this.endpoints = new Endpoints(location, credentials, trust, silence);
     }
 
@@ -124,7 +132,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return call("GET " + key, (client, absentKeys) -> {
+        return call("GET " + key, null, (client, absentKeys) -> {
             try {
                 return absentKeys
                         .askAgain(key)
@@ -140,7 +148,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public Optional<byte[]> get(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        Optional<byte[]> bytes = call("GET " + key, client -> fetch(client, key, range));
+        Optional<byte[]> bytes = call("GET " + key, key, (client, _) -> fetch(client, key, range));
         if (bytes.isPresent() && bytes.get().length != length) {
             throw new StoreException("%s ends inside the range %s.".formatted(key, range), null, true);
         }
@@ -183,14 +191,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         request -> request.bucket(location.bucket()).key(location.prefix() + key)));
     }
 
-    public Map<String, Number> gauges() {
-        return Map.of(
-                Gauges.STORE_REQUESTS,
-                requests.sum(),
-                Gauges.OBJECTS_CREATED,
-                objectsCreated.sum(),
-                Gauges.BYTES_CREATED,
-                bytesCreated.sum());
+    public void register(Metrics metrics) {
+        metrics.watch(Gauges.STORE_REQUESTS, requests::sum);
+        metrics.watch(Gauges.OBJECTS_CREATED, objectsCreated::sum);
+        metrics.watch(Gauges.BYTES_CREATED, bytesCreated::sum);
+    }
+
+    public ReadSigner readSigner() {
+        return new ReadSigner(location, credentials, endpoints);
     }
 
     @Override
@@ -239,6 +247,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             if (AbsentKeys.isAbsent(body.response().sdkHttpResponse())) {
                 return Optional.empty();
             }
+            body.response()
+                    .sdkHttpResponse()
+                    .firstMatchingHeader(HOLDERS)
+                    .ifPresent(addresses -> endpoints.noteHolders(key, addresses));
             byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
             ByteStreams.readFully(body, bytes);
             return Optional.of(bytes);
@@ -250,13 +262,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private <T> T call(String what, Function<S3Client, T> request) {
-        return call(what, (client, _) -> request.apply(client));
+        return call(what, null, (client, _) -> request.apply(client));
     }
 
-    private <T> T call(String what, BiFunction<S3Client, AbsentKeys, T> request) {
+    private <T> T call(String what, @Nullable String reads, BiFunction<S3Client, AbsentKeys, T> request) {
         requests.increment();
         try {
-            return endpoints.call(request);
+            return endpoints.call(reads, request);
         } catch (S3Exception e) {
             int status = e.statusCode();
             boolean permanent = status == HttpURLConnection.HTTP_FORBIDDEN

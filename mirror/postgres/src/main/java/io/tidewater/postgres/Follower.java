@@ -166,7 +166,7 @@ final class Follower implements AutoCloseable {
     void read(Duration patience) {
         housekeeper.check();
         boolean copied = stage != Stage.REPLAYING && copier.step(lastCommit);
-        Duration wait = copied ? Duration.ZERO : catalog.pending().isEmpty() ? patience : COPY_PATIENCE;
+        Duration wait = copied ? Duration.ZERO : catalog.unfinished().isEmpty() ? patience : COPY_PATIENCE;
         try {
             decode(wait);
         } catch (ValueDecoder.TextNeeded e) {
@@ -250,8 +250,8 @@ final class Follower implements AutoCloseable {
             checkAgainstPublished(end, timeMicros);
             return;
         }
-        copier.atCommit();
-        complete |= changes.hasListed() && catalog.pending().isEmpty();
+        copier.atCommit(end);
+        complete |= changes.hasListed() && catalog.unfinished().isEmpty();
         if (stage == Stage.REBUILDING && !complete) {
             slot.confirm(previous); // A crash starts this copy over, so nobody reads that log again.
             return;
@@ -333,6 +333,7 @@ final class Follower implements AutoCloseable {
                 auditor.repairs(),
                 slot.catchUps(),
                 slot.failedCatchUps(),
+                slot.standbyStretches(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
                 slot.queue().streamedMessages());
@@ -351,6 +352,7 @@ final class Follower implements AutoCloseable {
             long auditRepairs,
             long catchUps,
             long failedCatchUps,
+            long standbyStretches,
             long stalls,
             Duration streamSilence,
             long streamedMessages) {}

@@ -11,6 +11,7 @@ import io.tidewater.postgres.database.RestartPoints;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.facts.Facts;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -170,7 +171,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             unannounced.removeAll(tables);
             try (Link link = links.connect()) {
                 tables.addAll(all ? Installation.tables(link) : List.of());
-                Installation.announce(link, tables, all, table -> lockWait = Optional.of(table));
+                Installation.announce(link, tables, table -> lockWait = Optional.of(table));
+                if (all) {
+                    Facts.announce(link, Description.TOPIC, Description.WHOLE);
+                    Installation.endListing(link, table -> lockWait = Optional.of(table));
+                }
             }
 
             lockWait = Optional.empty();

@@ -1,6 +1,7 @@
 package io.tidewater.postgres;
 
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -8,13 +9,13 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.LogBound;
+import io.tidewater.postgres.database.RestartPoints;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 
 /**
  * Adds the log that PostgreSQL holds for the mirror to the report of a node that leads. That figure matters most while
@@ -22,7 +23,9 @@ import java.util.concurrent.CancellationException;
  */
 public final class LogWatch implements Node {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final Duration BUSY_INTERVAL = Duration.ofMillis(400);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final long BYTES_BETWEEN_MARKS = 32 << 20;
     private static final double WARNING_SHARE = 0.75;
 
     private final NodeContext context;
@@ -31,9 +34,18 @@ public final class LogWatch implements Node {
             Thread.ofPlatform().daemon().name("postgres-log-watch").unstarted(this::keepWatching);
     private volatile Optional<LogBound> latest = Optional.empty();
 
+    private long markedBacklog;
+    private boolean hasMarked;
+
     private LogWatch(NodeContext context, Node node) {
         this.context = context;
         this.node = node;
+        Metrics metrics = context.metrics();
+        Supplier<Optional<LogBound>> guarded = () -> latest.filter(LogBound::guarded);
+        metrics.watch(Gauges.SOURCE_BACKLOG_BYTES, () -> latest, LogBound::backlog);
+        metrics.watch("source_log_bytes_per_second", () -> latest, LogBound::bytesPerSecond);
+        metrics.watch("source_guard_room_bytes", guarded, LogBound::room);
+        metrics.watch("source_guard_used_ratio", guarded, LogBound::usedShare);
     }
 
     public static Node around(NodeContext context, Node node) {
@@ -45,8 +57,9 @@ public final class LogWatch implements Node {
     private void keepWatching() {
         try {
             while (true) {
+                hasMarked = false;
                 latest = node.report().leader() ? look() : Optional.empty();
-                context.environment().sleep(INTERVAL);
+                context.environment().sleep(hasMarked ? BUSY_INTERVAL : INTERVAL);
             }
         } catch (CancellationException _) {
             // Closed.
@@ -56,9 +69,21 @@ public final class LogWatch implements Node {
     /** A lasting connection would stand in the way of dropping or restoring the database while capture is stopped. */
     private Optional<LogBound> look() {
         try (Link link = Database.of(context.config()).connect(PATIENCE)) {
-            return LogBound.measure(link);
+            Optional<LogBound> bound = LogBound.measure(link);
+            bound.ifPresent(it -> markRestartPoint(link, it.backlog()));
+            return bound;
         } catch (DatabaseException _) {
             return Optional.empty(); // Capture reports why.
+        }
+    }
+
+    /** Capture does this while it runs. Without such points, a backlog is decoded in few and huge stretches. */
+    private void markRestartPoint(Link link, long backlog) {
+        markedBacklog = Math.min(markedBacklog, backlog);
+        hasMarked = backlog - markedBacklog > BYTES_BETWEEN_MARKS;
+        if (hasMarked) {
+            markedBacklog = backlog;
+            new RestartPoints(link).markNow();
         }
     }
 
@@ -66,20 +91,10 @@ public final class LogWatch implements Node {
     public NodeReport report() {
         NodeReport own = node.report();
         List<String> problems = new ArrayList<>(own.problems());
-        Map<String, Number> gauges = new TreeMap<>(own.gauges());
-        latest.ifPresent(bound -> {
-            gauges.put(Gauges.SOURCE_BACKLOG_BYTES, bound.backlog());
-            gauges.put("source_log_bytes_per_second", bound.bytesPerSecond());
-            if (bound.guarded()) {
-                gauges.put("source_guard_room_bytes", bound.room());
-                gauges.put("source_guard_used_ratio", bound.usedShare());
-                // Capture warns of source.max_backlog.
-                if (bound.setByServer() && bound.usedShare() > WARNING_SHARE) {
-                    problems.add(String.join(" ", bound.describe()));
-                }
-            }
-        });
-        return new NodeReport(own.serving(), own.leader(), problems, gauges);
+        // Capture warns of source.max_backlog.
+        latest.filter(bound -> bound.guarded() && bound.setByServer() && bound.usedShare() > WARNING_SHARE)
+                .ifPresent(bound -> problems.add(String.join(" ", bound.describe())));
+        return new NodeReport(own.serving(), own.leader(), problems);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -15,8 +16,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Runs capture beside a real PostgreSQL. Its disk is only a cache: all its state is in the metalog. */
 public final class PostgresCaptureNode implements Node {
@@ -36,6 +37,40 @@ public final class PostgresCaptureNode implements Node {
         this.context = context;
         this.source = new PostgresSource(context, store);
         this.capture = CaptureWorker.start(context, store, source);
+        register(context.metrics());
+    }
+
+    private void register(Metrics metrics) {
+        Supplier<Optional<PostgresSource>> active = () -> Optional.of(source).filter(_ -> !source.isStandingBy());
+        metrics.watch("row_index_loads_total", active, PostgresSource::indexLoads);
+        metrics.watch("large_value_lookups_total", active, PostgresSource::valueLookups);
+        Supplier<Optional<Follower.Progress>> progress = () -> active.get().flatMap(PostgresSource::progress);
+        metrics.watch(Gauges.COMMITS, progress, Follower.Progress::commits);
+        metrics.watch("catch_ups_total", progress, Follower.Progress::catchUps);
+        metrics.watch("standby_stretches_total", progress, Follower.Progress::standbyStretches);
+        metrics.watch("failed_catch_ups_total", progress, Follower.Progress::failedCatchUps);
+        metrics.watch("stream_stalls_total", progress, Follower.Progress::stalls);
+        metrics.watch("streamed_changes_total", progress, Follower.Progress::streamedMessages);
+        metrics.watch("copied_rows_total", progress, Follower.Progress::copiedRows);
+        metrics.watch("audited_rows_total", progress, Follower.Progress::auditedRows);
+        metrics.watch("audit_repairs_total", progress, Follower.Progress::auditRepairs);
+        metrics.watch(
+                Gauges.SOURCE_POSITION,
+                () -> progress.get()
+                        .flatMap(now -> now.health().map(health -> health.endOfLog() + now.positionShift())),
+                end -> Math.max(
+                        end,
+                        capture.published()
+                                .map(entry -> entry.through().value())
+                                .orElse(0L)));
+        metrics.watch(
+                Gauges.SOURCE_BACKLOG_BYTES,
+                () -> progress.get().flatMap(Follower.Progress::health),
+                PostgresCaptureNode::backlog);
+    }
+
+    private static long backlog(Housekeeper.Health health) {
+        return Math.max(0, health.endOfLog() - health.slot().confirmed());
     }
 
     public static Node start(NodeContext context, ObjectStore store) {
@@ -60,12 +95,9 @@ public final class PostgresCaptureNode implements Node {
     public NodeReport report() {
         NodeReport captured = capture.report();
         if (source.isStandingBy()) {
-            return new NodeReport(true, false, List.of(), captured.gauges());
+            return new NodeReport(true, false, List.of());
         }
         List<String> problems = new ArrayList<>(captured.problems());
-        Map<String, Number> gauges = new TreeMap<>(captured.gauges());
-        gauges.put("row_index_loads_total", source.indexLoads());
-        gauges.put("large_value_lookups_total", source.valueLookups());
         if (source.isCreatingSlot()) {
             problems.add("Creating the replication slot, which waits for PostgreSQL's open transactions to end.");
         }
@@ -82,28 +114,13 @@ public final class PostgresCaptureNode implements Node {
                             "Waiting for a lock on %s, which another transaction holds.".formatted(table)));
             progress.standbyWait().ifPresent(problems::add);
             problems.addAll(progress.copies());
-            gauges.put(Gauges.COMMITS, progress.commits());
-            gauges.put("catch_ups_total", progress.catchUps());
-            gauges.put("failed_catch_ups_total", progress.failedCatchUps());
-            gauges.put("stream_stalls_total", progress.stalls());
             if (progress.streamSilence().compareTo(NOTABLE_STREAM_SILENCE) > 0) {
                 problems.add("PostgreSQL has sent no changes for %d s, though there is a commit each second."
                         .formatted(progress.streamSilence().toSeconds()));
             }
-            gauges.put("streamed_changes_total", progress.streamedMessages());
-            gauges.put("copied_rows_total", progress.copiedRows());
-            gauges.put("audited_rows_total", progress.auditedRows());
-            gauges.put("audit_repairs_total", progress.auditRepairs());
-            progress.health().ifPresent(health -> {
-                long backlog = Math.max(0, health.endOfLog() - health.slot().confirmed());
-                long captureEnd =
-                        gauges.getOrDefault(Gauges.CAPTURED_POSITION, 0).longValue();
-                gauges.put(Gauges.SOURCE_POSITION, Math.max(health.endOfLog() + progress.positionShift(), captureEnd));
-                gauges.put(Gauges.SOURCE_BACKLOG_BYTES, backlog);
-                problems.addAll(warnings(health, backlog));
-            });
+            progress.health().ifPresent(health -> problems.addAll(warnings(health, backlog(health))));
         });
-        return new NodeReport(captured.serving() && source.isComplete(), captured.leader(), problems, gauges);
+        return new NodeReport(captured.serving() && source.isComplete(), captured.leader(), problems);
     }
 
     private List<String> warnings(Housekeeper.Health health, long backlog) {

@@ -111,10 +111,18 @@ class GuardTest extends OnEachVersion {
         };
         var context = new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM);
         try (Node watched = LogWatch.around(context, leader)) {
-            Eventually.until("it has looked", () -> !watched.report().gauges().isEmpty());
-            assertThat(watched.report().gauge(Gauges.SOURCE_BACKLOG_BYTES).orElseThrow())
+            Eventually.until(
+                    "it has looked",
+                    () -> !watched.report().with(context.metrics()).gauges().isEmpty());
+            assertThat(watched.report()
+                            .with(context.metrics())
+                            .gauge(Gauges.SOURCE_BACKLOG_BYTES)
+                            .orElseThrow())
                     .isGreaterThan(2 << 20);
-            assertThat(watched.report().gauge("source_guard_used_ratio").orElseThrow())
+            assertThat(watched.report()
+                            .with(context.metrics())
+                            .gauge("source_guard_used_ratio")
+                            .orElseThrow())
                     .isGreaterThan(2);
         }
     }

@@ -129,12 +129,12 @@ class InstallationTest extends OnEachVersion {
     }
 
     @Test
-    void aViewHidesALikeNamedTableFromItsOwnCommitOn() {
+    void anUnmirroredRelationHidesALikeNamedTableFromItsOwnCommitOn() {
         rig.sql("CREATE SCHEMA mine; CREATE TABLE t (id int PRIMARY KEY)");
         rig.start();
         assertThat(SourceNames.of(rig.settled().database()).hasRelation("mine", "t"))
                 .isFalse();
-        rig.sql("CREATE VIEW mine.t AS SELECT 1 AS id; CREATE TABLE marker ()");
+        rig.sql("CREATE MATERIALIZED VIEW mine.t AS SELECT 1 AS id; CREATE TABLE marker ()");
         Eventually.until("that commit is published", () -> {
             Snapshot mirror = rig.published();
             boolean committed = mirror.tables().size() == 2;

@@ -37,6 +37,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestNodes;
@@ -120,8 +121,9 @@ final class MirrorRig implements AutoCloseable {
     }
 
     void startCapture() {
-        node = PostgresCaptureNode.start(
-                new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM), store);
+        node = Measured.start(
+                new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM),
+                context -> PostgresCaptureNode.start(context, store));
     }
 
     void stopCaptureButKeepItsDisk() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -114,6 +115,30 @@ class StandbyTest {
 
         standby.start();
         rig.assertMirrored();
+    }
+
+    @Test
+    void heavyWritesAreDecodedOnAStandbyForAsLongAsItKeepsUp() throws IOException {
+        assumeTrue(version >= 16);
+        rig.sql("CREATE TABLE history (n int)");
+        int id = MirrorRig.table(rig.settled(), "history").id();
+        rig.stopCapture();
+        rig.set("source.url", rig.url().replace("@", "@127.0.0.1:%d,".formatted(standby.port())));
+        rig.set("source.catch_up_backlog", "16MB");
+        String burst =
+                "DO $$ BEGIN FOR i IN 1..20 LOOP INSERT INTO history SELECT generate_series(1, 1000); COMMIT; END LOOP; END $$";
+        rig.sql(Collections.nCopies(20, burst).toArray(String[]::new));
+        rig.startCapture();
+        Eventually.until("the standby has decoded a stretch", () -> {
+            rig.sql(burst);
+            return rig.report().gauge("standby_stretches_total").orElse(0) > 0;
+        });
+        rig.sql(burst);
+        standby.crash();
+        rig.sql(burst);
+
+        rig.assertDigestsMatch();
+        assertThat(MirrorRig.table(rig.settled(), "history").id()).isEqualTo(id);
     }
 
     private void configure(String name, String value) {

@@ -7,6 +7,7 @@ import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.testkit.Eventually;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -58,12 +59,16 @@ class UnusualDatabasesTest extends OnEachVersion {
         rig.start();
         rig.settled();
         ExactReader reader = rig.reader();
-        rig.sql("CREATE VIEW front.t AS SELECT 1");
+        rig.sql("CREATE VIEW front.t AS SELECT 1; CREATE SCHEMA side; CREATE MATERIALIZED VIEW side.t AS SELECT 1");
         var created = new Position(Long.parseLong(
                 rig.query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst()));
         rig.settled();
         Snapshot then = reader.at(created, Duration.ofMinutes(1)).orElseThrow();
-        assertThat(SourceNames.of(then.database()).hasRelation("front", "t")).isTrue();
+        assertThat(SourceView.all(then.database()))
+                .extracting(view ->
+                        view.heading().namespace() + "." + view.heading().name())
+                .containsExactly("front.t");
+        assertThat(SourceNames.of(then.database()).hasRelation("side", "t")).isTrue();
     }
 
     @Test

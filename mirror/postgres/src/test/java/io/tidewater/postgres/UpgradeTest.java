@@ -7,12 +7,19 @@ import com.google.common.io.Resources;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +64,27 @@ class UpgradeTest extends OnEachVersion {
         }
         assertThat(rig.query("SELECT relname, relreplident FROM pg_class WHERE relname IN ('t', 'bag')"))
                 .containsExactly("bag|i", "t|d");
+    }
+
+    @Test
+    void theSourceCountsAsDescribedOnlyOnceEveryTableIs() throws SQLException {
+        rig.sql("CREATE TABLE t (v text COLLATE \"C\"); ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+        Predicate<Attributes> isAwaited = Description.isAwaited(rig.config());
+        rig.install();
+        try (Connection holder = rig.connect()) {
+            holder.setAutoCommit(false);
+            holder.createStatement().execute("LOCK t IN SHARE MODE");
+            rig.startCapture();
+            rig.awaitProblem("Waiting for a lock on public.t");
+            Eventually.until(
+                    "the collations are published",
+                    () -> Bookmark.newestCursor(rig.config(), rig.store).isPresent()
+                            && rig.published().database().get("collations.list").isPresent());
+            assertThat(isAwaited.test(rig.published().database())).isTrue();
+        }
+        Eventually.until(
+                "the source is described", () -> !isAwaited.test(rig.published().database()));
+        assertThat(Grants.restriction(MirrorRig.table(rig.published(), "t"))).contains("row security");
     }
 
     /** In one transaction, so that the slot finds a publication at every place in the log. */

@@ -127,12 +127,62 @@ class UpkeepTest extends OnEachVersion {
         assertKept();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {", PRIMARY KEY (n, s, u, i)", ""})
+    void hashPartitionsAndRangesOfSeveralColumnsGoWithoutACopy(String key) {
+        rig.sql("""
+                CREATE TABLE t (n bigint, s text, u uuid, i smallint%s) PARTITION BY HASH (n, s);
+                CREATE TABLE h0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0) PARTITION BY RANGE (i, n);
+                CREATE TABLE h1 PARTITION OF t FOR VALUES WITH (MODULUS 4, REMAINDER 1);
+                CREATE TABLE h3 PARTITION OF t FOR VALUES WITH (MODULUS 4, REMAINDER 3) PARTITION BY HASH (u, i);
+                CREATE TABLE r1 PARTITION OF h0 FOR VALUES FROM (-2, MINVALUE) TO (0, 5);
+                CREATE TABLE r2 PARTITION OF h0 FOR VALUES FROM (1, -5) TO (2, MAXVALUE);
+                CREATE TABLE r3 PARTITION OF h0 DEFAULT;
+                CREATE TABLE u0 PARTITION OF h3 FOR VALUES WITH (MODULUS 3, REMAINDER 0);
+                CREATE TABLE u1 PARTITION OF h3 FOR VALUES WITH (MODULUS 3, REMAINDER 1);
+                CREATE TABLE u2 PARTITION OF h3 FOR VALUES WITH (MODULUS 3, REMAINDER 2);
+                INSERT INTO t SELECT (g %% 21 - 10) * CASE WHEN g %% 2 = 0 THEN 1 ELSE 12345678901 END,
+                  left(md5(g::text), g %% 31) || left('é', g %% 2), md5(g::text)::uuid, g %% 8 - 4 FROM generate_series(1, 2000) g
+                """.formatted(key));
+        if (key.isEmpty()) {
+            rig.sql("INSERT INTO t SELECT nullif(n, 0), nullif(s, ''), NULL, nullif(i, 1) FROM t");
+        }
+        rig.start();
+        assertKept("TRUNCATE r3, u1");
+        assertKept("DROP TABLE r1", "ALTER TABLE t DETACH PARTITION h1");
+        assertKept("DROP TABLE u0, r2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {", PRIMARY KEY (id)", ", PRIMARY KEY (id, m)", ""})
+    void aRenamedLabelNeedsNoCopyEvenBesideAnOpenWriter(String key) throws SQLException {
+        rig.sql("""
+                CREATE TYPE mood AS ENUM ('sad', 'ok', 'glad'); CREATE TYPE other AS ENUM ('sad');
+                CREATE TABLE t (id int, m mood, was mood, o other DEFAULT 'sad'%s);
+                INSERT INTO t VALUES (1, 'sad', 'ok'), (2, 'ok', 'sad'), (3, 'glad', NULL), (4, 'sad', 'sad')
+                """.formatted(key));
+        rig.start();
+        try (Connection open = rig.connect()) {
+            open.createStatement()
+                    .execute("BEGIN; INSERT INTO t VALUES (5, 'sad', 'ok'); UPDATE t SET was = 'glad' WHERE id = 1");
+            assertKept("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+            open.createStatement().execute("COMMIT");
+        }
+        assertKept("DELETE FROM t WHERE id = 4");
+        assertKept("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'");
+        if (key.endsWith("(id)")) {
+            assertKept("ALTER TYPE mood RENAME VALUE 'blue' TO 'low'; ALTER TYPE mood RENAME VALUE 'fine' TO 'so-so'");
+        }
+        Snapshot mirror = rig.settled();
+        FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
+    }
+
     @Test
     void whatTheMirrorCannotTellApartIsCopiedAgain() {
         rig.sql("""
                 CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
                 CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE t2 PARTITION OF t DEFAULT;
-                CREATE TABLE h (id int PRIMARY KEY) PARTITION BY HASH (id);
+                CREATE TABLE h (id numeric PRIMARY KEY) PARTITION BY HASH (id);
                 CREATE TABLE h0 PARTITION OF h FOR VALUES WITH (MODULUS 2, REMAINDER 0);
                 CREATE TABLE h1 PARTITION OF h FOR VALUES WITH (MODULUS 2, REMAINDER 1);
                 CREATE TABLE e (id int) PARTITION BY LIST ((id % 2));

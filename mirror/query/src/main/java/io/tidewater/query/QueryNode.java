@@ -9,23 +9,29 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Tls;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
 import io.tidewater.pgwire.server.PgServer;
 import io.tidewater.pgwire.server.ServerOptions;
 import io.tidewater.query.agree.PeerPort;
 import io.tidewater.query.engine.EngineLimits;
 import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.MirrorFollower;
+import io.tidewater.query.follow.Read;
+import io.tidewater.query.follow.ReadOptions;
 import io.tidewater.query.maintained.MaintainedQueries;
 import io.tidewater.query.maintained.Policy;
+import io.tidewater.query.server.CancelRelay;
 import io.tidewater.query.server.QueryBackend;
 import io.tidewater.query.server.Users;
 import io.tidewater.query.spread.RemoteWorker;
 import io.tidewater.query.warm.WarmUp;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.table.access.AccessStore;
+import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +51,7 @@ public final class QueryNode implements Node {
     private final ScheduledExecutorService userWatch = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("users").daemon().factory());
 
-    public static Node start(NodeContext context, ObjectStore store) {
+    public static QueryNode start(NodeContext context, ObjectStore store) {
         return new QueryNode(context, store);
     }
 
@@ -53,10 +59,16 @@ public final class QueryNode implements Node {
     private QueryNode(NodeContext context, ObjectStore store) {
         peerPort = new PeerPort(context);
         mirror = MirrorFollower.start(context, store, peerPort);
-        engine = new QueryEngine(EngineLimits.of(context));
-        shapes = new MaintainedQueries(mirror, context.environment(), Policy.of(context));
+        engine = new QueryEngine(EngineLimits.of(context), context.metrics());
+        engine.startWorker();
+        shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
+        shapes.register(context.metrics());
         var users = new Users(
-                context.config().secret(Secret.OWNER_PASSWORD), new AccessStore(store, context.environment()));
+                context.config().secret(Secret.OWNER_PASSWORD),
+                new AccessStore(store, context.environment()),
+                mirror,
+                context.environment(),
+                context.get(Settings.QUERY_ACCESS_TIMEOUT));
         backend = new QueryBackend(
                 context,
                 mirror,
@@ -69,8 +81,10 @@ public final class QueryNode implements Node {
                 ServerOptions.on(context.self().host(), context.self().port())
                         .withTls(Tls.forUsers(context))
                         .withMaxConnections(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)))
-                        .withThreads(QueryBackend.sessionThreads()),
+                        .withThreads(QueryBackend.sessionThreads())
+                        .withStrayCancels(new CancelRelay(context)::pass),
                 backend);
+        CancelRelay.receive(peerPort, server);
         warmUp = new WarmUp(
                 context,
                 backend,
@@ -81,16 +95,29 @@ public final class QueryNode implements Node {
         userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
     }
 
+    /**
+     * A state no older than a read of {@code applied} that begins now would see.
+     *
+     * @throws StoreException if this node cannot prove that it is current
+     */
+    public MirrorState applied() {
+        try {
+            Read read;
+            do {
+                read = mirror.begin(Database.APPLIED, ReadOptions.DEFAULT);
+            } while (!read.confirm());
+            return ((MirrorSnapshot) mirror.latest(Database.APPLIED).orElseThrow()).state();
+        } catch (ReadException e) {
+            throw new StoreException(String.valueOf(e.getMessage()), e, false);
+        }
+    }
+
     @Override
     public NodeReport report() {
         NodeReport report = mirror.report();
-        Map<String, Number> gauges = new HashMap<>(report.gauges());
-        gauges.putAll(engine.gauges());
-        gauges.putAll(backend.gauges());
-        gauges.putAll(shapes.gauges());
         List<String> problems = Stream.concat(report.problems().stream(), shapes.problems().stream())
                 .toList();
-        return new NodeReport(report.serving() && warmUp.isOver(), report.leader(), problems, gauges);
+        return new NodeReport(report.serving() && warmUp.isOver(), report.leader(), problems);
     }
 
     @Override

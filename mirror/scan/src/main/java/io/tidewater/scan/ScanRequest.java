@@ -19,6 +19,14 @@ public record ScanRequest(
         Filter filter,
         @Nullable TopN topN,
         List<SemiJoin> semiJoins) {
+    /** Whether its result can depend on a column's values. */
+    public boolean uses(int columnId) {
+        return columnIds.contains(columnId)
+                || Filter.testedColumns(filter).anyMatch(id -> id == columnId)
+                || (topN != null && topN.columnId() == columnId)
+                || semiJoins.stream().anyMatch(join -> join.columnId() == columnId);
+    }
+
     public static ScanRequest of(int tableId, List<Integer> columnIds, Filter filter) {
         return new ScanRequest(tableId, false, columnIds, filter, null, List.of());
     }

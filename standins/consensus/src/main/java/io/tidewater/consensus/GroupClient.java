@@ -2,12 +2,15 @@ package io.tidewater.consensus;
 
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterTls;
+import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Outage;
+import io.tidewater.base.RetryPolicy;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -24,17 +27,28 @@ public final class GroupClient implements AutoCloseable {
 
     private record KnownLeader(NodeSpec member, long term) {}
 
+    private static final class Unanswered extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unanswered(String cause) {
+            super(cause);
+        }
+    }
+
     private final List<NodeSpec> members;
     private final PeerChannels channels;
     private final AtomicLong searchedAt;
     private final Duration searchEvery;
+    private final RetryPolicy retry;
     private final Outage outage = new Outage();
+    private volatile String lastFailure = "no reply";
     private volatile KnownLeader leader;
 
     public GroupClient(Group group) {
         this.members = group.members();
         this.channels = new PeerChannels(group, ClusterTls.forClient(group.cluster()));
         this.searchEvery = group.electionTimeout().dividedBy(10);
+        this.retry = RetryPolicy.every(searchEvery.dividedBy(2));
         this.searchedAt = new AtomicLong(System.nanoTime() - searchEvery.toNanos());
         this.leader = new KnownLeader(members.getFirst(), 0);
     }
@@ -54,29 +68,45 @@ public final class GroupClient implements AutoCloseable {
 
     private byte[] call(PeerRpc rpc, byte[] request, Duration timeout) throws IOException {
         long deadline = System.nanoTime() + timeout.toNanos();
-        String cause = "no reply";
         try {
-            for (long left = timeout.toNanos(); left > 0; left = deadline - System.nanoTime()) {
-                KnownLeader asked = leader;
-                try {
-                    byte[] reply = awaitUnlessDeposed(
-                            channels.call(asked.member(), rpc, request, Duration.ofNanos(left)), asked);
-                    outage.answered();
-                    return reply;
-                } catch (ExecutionException e) {
-                    cause = asked.member().name() + ": " + e.getMessage();
-                    outage.failed(System.nanoTime());
-                    searchForLeader(members);
-                    Thread.sleep(Comparators.max(searchEvery.dividedBy(2), outage.pause()));
-                } catch (TimeoutException _) {
-                    cause = asked.member().name() + " no longer leads";
-                }
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+            return retry.call(
+                    Environment.SYSTEM,
+                    () -> askLeader(rpc, request, deadline),
+                    Unanswered.class,
+                    _ -> deadline - System.nanoTime() > 0);
+        } catch (Unanswered e) {
+            throw new IOException("No leader answered within %d ms (%s)".formatted(timeout.toMillis(), e.getMessage()));
+        } catch (CancellationException _) {
             throw new InterruptedIOException();
         }
-        throw new IOException("No leader answered within %d ms (%s)".formatted(timeout.toMillis(), cause));
+    }
+
+    /** One attempt. If the member is deposed meanwhile, it goes on to the successor without a pause. */
+    private byte[] askLeader(PeerRpc rpc, byte[] request, long deadline) {
+        KnownLeader asked = leader;
+        Duration left = Duration.ofNanos(deadline - System.nanoTime());
+        if (!left.isPositive()) {
+            throw new Unanswered(lastFailure);
+        }
+        try {
+            byte[] reply = awaitUnlessDeposed(channels.call(asked.member(), rpc, request, left), asked);
+            outage.answered();
+            return reply;
+        } catch (ExecutionException e) {
+            lastFailure = asked.member().name() + ": " + e.getMessage();
+            outage.failed(System.nanoTime());
+            searchForLeader(members);
+            // A long outage calls for more than the policy's pause.
+            Environment.SYSTEM.sleep(
+                    Comparators.max(Duration.ZERO, outage.pause().minus(retry.first())));
+            throw new Unanswered(lastFailure);
+        } catch (TimeoutException _) {
+            lastFailure = asked.member().name() + " no longer leads";
+            return askLeader(rpc, request, deadline);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException();
+        }
     }
 
     private byte[] awaitUnlessDeposed(CompletableFuture<byte[]> reply, KnownLeader asked)

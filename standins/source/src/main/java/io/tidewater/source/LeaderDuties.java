@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What this node does while it leads one Raft term: it takes over, then serves transactions and runs capture. */
+/** What this node does while it leads one Raft term: it takes over, then serves transactions and sees to capture. */
 final class LeaderDuties implements CommitLog {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
     private static final Duration TICK = Duration.ofMillis(50);
@@ -39,6 +40,7 @@ final class LeaderDuties implements CommitLog {
     private final Shared shared;
     private final Leadership leadership;
     private final Replica replica;
+    private final Deputation deputation = new Deputation(System.nanoTime());
     private final RateLimiter slowReports = RateLimiter.create(0.2);
     private final CountDownLatch ended = new CountDownLatch(1);
     private final Thread thread =
@@ -48,6 +50,8 @@ final class LeaderDuties implements CommitLog {
 
     /** Whether this term's log is known to hold all that was ever committed: see {@link HistoryCheck}. */
     private volatile boolean whole;
+
+    private volatile boolean hasCompared;
 
     LeaderDuties(Shared shared, Leadership leadership, Replica replica) {
         this.shared = shared;
@@ -100,26 +104,96 @@ final class LeaderDuties implements CommitLog {
     }
 
     private void lead(TransactionManager started) throws InterruptedException {
-        var changes = new LogChangeSource(started, shared.log(), this::compared);
         askWitnesses();
         boolean hasFollowers = shared.context().config().nodes(Role.SOURCE).size() > 1;
-        try (Node worker = CaptureWorker.start(shared.context(), shared.store(), changes)) {
-            capture = worker;
-            for (long tick = 0; !started.isOver() && !ended.await(TICK.toMillis(), TimeUnit.MILLISECONDS); tick++) {
+        try {
+            for (long tick = 1; !started.isOver(); tick++) {
+                placeCapture(started);
+                if (ended.await(TICK.toMillis(), TimeUnit.MILLISECONDS)) {
+                    break;
+                }
                 askWitnesses();
                 started.abortTransactionAtBound();
-                if (hasFollowers && tick % TICKS_PER_HEARTBEAT == 0) {
+                if (hasFollowers && tick % TICKS_PER_HEARTBEAT == 1) {
                     started.heartbeat();
                 }
             }
             end();
             leadership.resign();
+        } finally {
+            stopCapture();
         }
     }
 
-    private void compared(boolean same) {
-        shared.history().compared(same);
-        whole = same;
+    private void placeCapture(TransactionManager started) {
+        if (deputation.review(replica.state().head().position(), started.published(), System.nanoTime())) {
+            stopCapture();
+            deputation.appoint();
+        } else if (capture == null) {
+            capture = CaptureWorker.start(
+                    shared.context(), shared.store(), new LogChangeSource(replica, shared.log(), new Own(started)));
+        }
+    }
+
+    private void stopCapture() {
+        Optional<Node> running = capture();
+        capture = null;
+        running.ifPresent(Node::close);
+    }
+
+    /** Consensus has confirmed the lead since the offer was made. */
+    Deputy.Answer answer(Deputy.Offer offer) {
+        TransactionManager current = transactionManager().orElse(null);
+        // Only this node's own capture checks its history. A successor would upload a large transaction all over again.
+        boolean mayHandOver =
+                hasCompared && matchesMetalog() && replica.state().open().isEmpty();
+        if (current == null || !deputation.offer(offer.follower(), mayHandOver, System.nanoTime())) {
+            return new Deputy.Answer(false, 0);
+        }
+        if (offer.progress() instanceof Deputy.Progress(long published, Deputy.Pending pending)) {
+            current.published(published);
+            if (pending != null) {
+                current.captured(pending.position(), pending.rows());
+            }
+        }
+        return new Deputy.Answer(true, replica.state().head().position());
+    }
+
+    /** For capture on this node. */
+    private final class Own implements CaptureAuthority {
+        private final TransactionManager transactions;
+
+        Own(TransactionManager transactions) {
+            this.transactions = transactions;
+        }
+
+        @Override
+        public OptionalLong acknowledged() {
+            long position = replica.state().head().position();
+            return transactions.stillLeads() ? OptionalLong.of(position) : OptionalLong.empty();
+        }
+
+        @Override
+        public boolean isLocal() {
+            return true;
+        }
+
+        @Override
+        public void historyChecked(boolean same) {
+            shared.history().compared(same);
+            whole = same;
+            hasCompared = true;
+        }
+
+        @Override
+        public void published(long position) {
+            transactions.published(position);
+        }
+
+        @Override
+        public void captured(long position, long pendingRows) {
+            transactions.captured(position, pendingRows);
+        }
     }
 
     private void askWitnesses() {

@@ -2,6 +2,7 @@ package io.tidewater.source;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.base.Position;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
@@ -17,7 +18,6 @@ import io.tidewater.source.schema.Catalog;
 import io.tidewater.source.schema.RowCodec;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.storage.RowBatch.Span;
-import io.tidewater.source.txn.TransactionManager;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
@@ -33,17 +33,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's own log, as capture reads it. It follows the log with a {@link LogState} of its own. */
+/** A node's own log, as capture reads it. It follows the log with a {@link LogState} of its own. */
 final class LogChangeSource implements ChangeSource {
-    private final TransactionManager transactionManager;
+    private final CaptureAuthority leader;
     private final Replica replica;
     private final LogReader.RaftLog log;
-    private final Consumer<Boolean> onHistoryChecked;
     /** The transactions that the sink has chunks of, each with the tables that its own DDL defined, by storage id. */
     private final Map<Long, Map<Integer, TableSchema>> open = new HashMap<>();
+
+    private final RateLimiter questions = RateLimiter.create(4);
 
     private ReadAhead reader;
     private LogState state = LogState.INITIAL;
@@ -60,11 +60,10 @@ final class LogChangeSource implements ChangeSource {
      */
     private Set<Long> ignored = Set.of();
 
-    LogChangeSource(TransactionManager transactionManager, LogReader.RaftLog log, Consumer<Boolean> onHistoryChecked) {
-        this.transactionManager = transactionManager;
+    LogChangeSource(Replica replica, LogReader.RaftLog log, CaptureAuthority leader) {
+        this.replica = replica;
         this.log = log;
-        this.onHistoryChecked = onHistoryChecked;
-        replica = transactionManager.replica();
+        this.leader = leader;
         reader = new ReadAhead(new LogReader(log, 0));
     }
 
@@ -75,7 +74,7 @@ final class LogChangeSource implements ChangeSource {
         try {
             lastPublished = findInHistory(published, backlog.reached());
         } catch (UserError mismatch) {
-            onHistoryChecked.accept(false);
+            leader.historyChecked(false);
             throw mismatch;
         }
         resumedPosition = published.map(at -> at.position().value()).orElse(0L);
@@ -86,8 +85,8 @@ final class LogChangeSource implements ChangeSource {
         state = unfinished.isEmpty() ? lastPublished : backlog.floor();
         reader = new ReadAhead(new LogReader(log, state.index()));
         open.clear();
-        onHistoryChecked.accept(true);
-        transactionManager.published(resumedPosition);
+        leader.historyChecked(true);
+        leader.published(resumedPosition);
     }
 
     /** Checks that the cursor is a point of this history, and returns the state after the last entry not beyond it. */
@@ -134,15 +133,22 @@ final class LogChangeSource implements ChangeSource {
 
     @Override
     public boolean read(ChangeSink sink, Duration patience) {
-        long acknowledged = replica.state().index();
+        long applied = replica.state().index();
         try {
             replica.awaitEntryAfter(state.index(), patience);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("Capture was stopped");
         }
-        reader.next().forEach(loaded -> pass(loaded, sink));
-        return state.index() >= acknowledged;
+        List<ReadAhead.Loaded> entries = reader.next();
+        entries.forEach(loaded -> pass(loaded, sink));
+        if (leader.isLocal()) {
+            return state.index() >= applied;
+        }
+        // The answer matters only while nothing is being committed, so the leader is seldom asked.
+        return entries.isEmpty()
+                && questions.tryAcquire()
+                && leader.acknowledged().orElse(Long.MAX_VALUE) <= state.head().position();
     }
 
     private void pass(ReadAhead.Loaded loaded, ChangeSink sink) {
@@ -211,23 +217,22 @@ final class LogChangeSource implements ChangeSource {
 
     @Override
     public boolean stillLeads() {
-        return transactionManager.stillLeads();
+        return leader.acknowledged().isPresent();
     }
 
     @Override
     public Optional<Position> acknowledgedPosition() {
-        long position = replica.state().head().position();
-        return stillLeads() ? Optional.of(new Position(position)) : Optional.empty();
+        return leader.acknowledged().stream().mapToObj(Position::new).findAny();
     }
 
     @Override
     public void published(SourceCursor cursor) {
-        transactionManager.published(cursor.position().value());
+        leader.published(cursor.position().value());
     }
 
     @Override
     public void pendingRows(long rows, Position through) {
-        transactionManager.captured(through.value(), rows);
+        leader.captured(through.value(), rows);
     }
 
     private static final class Outcomes implements LogState.Listener {

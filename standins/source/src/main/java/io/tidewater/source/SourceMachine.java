@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import io.tidewater.base.Json;
 import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Leadership;
 import io.tidewater.consensus.StateMachine;
@@ -29,6 +30,8 @@ final class SourceMachine implements StateMachine, AutoCloseable {
         void evictReaders();
 
         boolean hasRoom();
+
+        Deputy.Answer answer(Deputy.Offer offer);
     }
 
     private static final byte[] NO_RESULT = {};
@@ -98,6 +101,11 @@ final class SourceMachine implements StateMachine, AutoCloseable {
                 .putLong(positionBefore)
                 .putLong(System.nanoTime() - start)
                 .array();
+    }
+
+    @Override
+    public byte[] query(byte[] request) {
+        return Json.bytes(listener.answer(Json.parse(request, Deputy.Offer.class)));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidewater.source;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -35,16 +36,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** One node of the built-in source: a member of its Raft group, a SQL port, and while it leads, capture. */
+/** One node of the built-in source: a member of its Raft group, a SQL port, and at times capture. */
 public final class SourceNode implements Node {
     private static final long MIB = 1 << 20;
     private static final long LARGEST_AUTOMATIC_BACKLOG = 32L << 30;
@@ -61,6 +62,7 @@ public final class SourceNode implements Node {
     private final LeaderDuties.Shared shared;
     private final SourceMachine machine;
     private final Understudy understudy;
+    private final Deputy deputy;
     private final ScheduledExecutorService monitor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("source-monitor").factory());
     private volatile io.tidewater.consensus.@Nullable Replica member;
@@ -82,14 +84,20 @@ public final class SourceNode implements Node {
                 Math.min(maxBacklog / 1024, 8 * MIB),
                 history,
                 new Events());
-        understudy = new Understudy(
-                directory.resolve("rehearsal"),
-                tls,
-                () -> machine.replica().map(Replica::commitsApplied).orElse(0L),
-                () -> !bounds.diskFull()
-                        && status().filter(status ->
-                                        !status.leading() && status.problems().isEmpty())
-                                .isPresent());
+        LongSupplier commits =
+                () -> machine.replica().map(Replica::commitsApplied).orElse(0L);
+        understudy = new Understudy(directory.resolve("rehearsal"), tls, commits, this::follows);
+        deputy = new Deputy(
+                shared,
+                () -> machine.replica().filter(_ -> follows()),
+                new Busyness(commits, context.get(Settings.SOURCE_FOLLOWER_CAPTURE_RATE))::isBusy);
+    }
+
+    private boolean follows() {
+        return !bounds.diskFull()
+                && status().filter(
+                                status -> !status.leading() && status.problems().isEmpty())
+                        .isPresent();
     }
 
     public static Node start(NodeContext context, ObjectStore store, BaseRows baseRows) {
@@ -109,7 +117,30 @@ public final class SourceNode implements Node {
         }
     }
 
+    private void register(Metrics metrics) {
+        metrics.watch("source_history_checked", () -> history.matched() ? 1 : 0);
+        metrics.watch("source_lock_waits_total", this::transactionManager, TransactionManager::lockWaits);
+        metrics.watch("source_early_commits_total", this::transactionManager, TransactionManager::earlyCommits);
+        Supplier<Optional<Replica>> leading = () -> transactionManager().map(TransactionManager::replica);
+        metrics.watch(
+                Gauges.SOURCE_POSITION,
+                leading,
+                replica -> replica.state().head().position());
+        metrics.watch(
+                Gauges.SOURCE_BACKLOG_BYTES,
+                leading,
+                replica -> replica.backlog().bytes());
+        metrics.watch(Gauges.COMMITS, leading, Replica::commitsApplied);
+        metrics.watch(
+                "source_open_large_transactions",
+                leading,
+                replica -> replica.state().open().size());
+        metrics.watch(
+                "source_sweeps_pending", leading, replica -> replica.sweeper().choresLeft());
+    }
+
     private void open() throws IOException {
+        register(context.metrics());
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port()).withTls(tls), new Sessions());
         long snapshotEveryBytes = Math.clamp(bounds.maxBacklogBytes() / 8, MIB, 256 * MIB);
@@ -119,6 +150,7 @@ public final class SourceNode implements Node {
                 machine);
         var _ = monitor.scheduleWithFixedDelay(this::observe, 0, 100, TimeUnit.MILLISECONDS);
         understudy.start();
+        deputy.start();
     }
 
     private void observe() {
@@ -151,20 +183,10 @@ public final class SourceNode implements Node {
     @Override
     public NodeReport report() {
         List<String> problems = new ArrayList<>();
-        Map<String, Number> gauges = new TreeMap<>();
         ReplicaStatus status = status().orElseThrow();
         problems.addAll(status.problems());
-        gauges.put("source_history_checked", history.matched() ? 1 : 0);
         Optional<TransactionManager> transactionManager = transactionManager();
         transactionManager.ifPresent(leader -> {
-            Replica replica = leader.replica();
-            gauges.put(Gauges.SOURCE_POSITION, replica.state().head().position());
-            gauges.put(Gauges.SOURCE_BACKLOG_BYTES, replica.backlog().bytes());
-            gauges.put(Gauges.COMMITS, replica.commitsApplied());
-            gauges.put("source_open_large_transactions", replica.state().open().size());
-            gauges.put("source_lock_waits_total", leader.lockWaits());
-            gauges.put("source_early_commits_total", leader.earlyCommits());
-            gauges.put("source_sweeps_pending", replica.sweeper().choresLeft());
             leader.problem().ifPresent(problems::add);
             if (!takesWrites()) {
                 problems.add("The source takes no writes until it has checked its history against the mirror.");
@@ -172,20 +194,19 @@ public final class SourceNode implements Node {
             Optional.ofNullable(term)
                     .flatMap(LeaderDuties::capture)
                     .map(Node::report)
-                    .ifPresent(capture -> {
-                        problems.addAll(capture.problems());
-                        gauges.putAll(capture.gauges());
-                    });
+                    .ifPresent(capture -> problems.addAll(capture.problems()));
         });
+        deputy.capture().ifPresent(capture -> problems.addAll(capture.report().problems()));
         boolean serving =
                 status.problems().isEmpty() && (!status.leading() || (transactionManager.isPresent() && takesWrites()));
-        return new NodeReport(serving, transactionManager.isPresent(), problems, gauges);
+        return new NodeReport(serving, transactionManager.isPresent(), problems);
     }
 
     @Override
     public void close() {
         monitor.shutdownNow();
         understudy.close();
+        deputy.close();
         Optional.ofNullable(server).ifPresent(PgServer::close);
         Optional<LeaderDuties> last = Optional.ofNullable(term);
         last.ifPresent(LeaderDuties::end);
@@ -210,6 +231,12 @@ public final class SourceNode implements Node {
         @Override
         public boolean hasRoom() {
             return !bounds.diskFull();
+        }
+
+        @Override
+        public Deputy.Answer answer(Deputy.Offer offer) {
+            LeaderDuties current = term;
+            return current == null ? new Deputy.Answer(false, 0) : current.answer(offer);
         }
 
         @Override

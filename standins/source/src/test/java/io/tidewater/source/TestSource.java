@@ -12,6 +12,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.source.storage.BaseRows;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.TestNodes;
 import java.nio.file.Path;
@@ -50,8 +51,16 @@ final class TestSource implements AutoCloseable {
         return config.nodes();
     }
 
+    List<NodeSpec> running() {
+        return List.copyOf(running.keySet());
+    }
+
     void start(NodeSpec node) {
-        running.put(node, SourceNode.start(new NodeContext(config, node, false, Environment.SYSTEM), store, baseRows));
+        running.put(
+                node,
+                Measured.start(
+                        new NodeContext(config, node, false, Environment.SYSTEM),
+                        context -> SourceNode.start(context, store, baseRows)));
     }
 
     void stop(NodeSpec node) {
@@ -92,7 +101,10 @@ final class TestSource implements AutoCloseable {
     void awaitCaptured() {
         Eventually.until("capture has caught up", () -> {
             long position = gauge(Gauges.SOURCE_POSITION);
-            return position >= 0 && gauge(Gauges.CAPTURED_POSITION) == position;
+            return position >= 0
+                    && running().stream()
+                            .anyMatch(node ->
+                                    report(node).gauge(Gauges.CAPTURED_POSITION).orElse(-1) == position);
         });
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.store;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
 /** What an operator can ask of the built-in store. */
 public final class StoreAdmin implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(500);
+
+    /** A command's first call pays for loading TLS and gRPC, which on a busy machine can outlast it. */
+    private static final RetryPolicy ASKING = RetryPolicy.every(POLL).atMost(4);
 
     private final List<String> voters;
     private final NamespaceClient namespace;
@@ -46,6 +50,10 @@ public final class StoreAdmin implements AutoCloseable {
     }
 
     public Query.Summary summary() {
+        return ASKING.call(Environment.SYSTEM, this::askForSummary, UserError.class, _ -> true);
+    }
+
+    private Query.Summary askForSummary() {
         try {
             return namespace.summary();
         } catch (IOException e) {
@@ -63,20 +71,22 @@ public final class StoreAdmin implements AutoCloseable {
             throw new UserError("Without %s the store would have fewer than %d active nodes. Add one first."
                     .formatted(node, Membership.COPIES));
         }
-        while (true) {
-            Query.Summary summary = summary();
-            if (summary.load(node)
-                    .filter(load -> load.member().state() != Member.State.DRAINING)
-                    .isPresent()) {
-                throw new UserError("Draining %s was cancelled.".formatted(node));
-            }
-            boolean empty = summary.load(node).map(load -> load.copies() == 0).orElse(true);
-            if (isVoter(node) ? empty : submit(new Command.Forget(node))) {
-                return;
-            }
-            progress.accept(summary);
-            Environment.SYSTEM.sleep(POLL);
+        var _ = RetryPolicy.every(POLL).poll(Environment.SYSTEM, () -> finishDraining(node, progress), done -> done);
+    }
+
+    private boolean finishDraining(String node, Consumer<Query.Summary> progress) {
+        Query.Summary summary = summary();
+        if (summary.load(node)
+                .filter(load -> load.member().state() != Member.State.DRAINING)
+                .isPresent()) {
+            throw new UserError("Draining %s was cancelled.".formatted(node));
         }
+        boolean empty = summary.load(node).map(load -> load.copies() == 0).orElse(true);
+        if (isVoter(node) ? empty : submit(new Command.Forget(node))) {
+            return true;
+        }
+        progress.accept(summary);
+        return false;
     }
 
     /** Lets a draining node hold copies again. */

@@ -28,12 +28,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.server.Server;
@@ -83,8 +83,17 @@ public final class StoreNode implements Node {
         var copies = new Copies(self.name(), disk, peers, diskThreads, requiredCopies);
         this.upkeep = new Upkeep(
                 self.name(), disk, copies, peers, namespace, diskThreads, context.get(Settings.STORE_SCRUB_INTERVAL));
-        var bucket = new Bucket(S3Location.of(config).bucket(), namespace, copies, peers, context.environment());
+        var bucket = new Bucket(
+                S3Location.of(config).bucket(),
+                namespace,
+                copies,
+                peers,
+                config.nodes(Role.STORE).stream().collect(Collectors.toMap(NodeSpec::name, NodeSpec::address)),
+                context.environment());
         this.s3 = new S3Handler(signatures(context), bucket, new Weather(context));
+        context.metrics().watch("store_requests_total", s3::requests);
+        context.metrics().watch("store_unavailable_total", s3::unavailable);
+        context.metrics().watch("store_repairs_total", upkeep::repairs);
 
         LifeCycle.start(
                 stopLater(Http.server("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, token))));
@@ -152,7 +161,7 @@ public final class StoreNode implements Node {
 
     @Override
     public NodeReport report() {
-        NodeReport vote = voter == null ? new NodeReport(true, false, List.of(), Map.of()) : voter.report();
+        NodeReport vote = voter == null ? new NodeReport(true, false, List.of()) : voter.report();
         List<String> problems = new ArrayList<>(vote.problems());
         boolean connected = heartbeat.failure().isEmpty() && s3Port.isStarted();
         if (vote.serving()) {
@@ -163,11 +172,7 @@ public final class StoreNode implements Node {
         }
         upkeep.problem().ifPresent(problems::add);
         disk.problem().ifPresent(problems::add);
-        Map<String, Number> gauges = new HashMap<>(vote.gauges());
-        gauges.put("store_requests_total", s3.requests());
-        gauges.put("store_unavailable_total", s3.unavailable());
-        gauges.put("store_repairs_total", upkeep.repairs());
-        return new NodeReport(vote.serving() && connected && upkeep.hasAudited(), vote.leader(), problems, gauges);
+        return new NodeReport(vote.serving() && connected && upkeep.hasAudited(), vote.leader(), problems);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidewater.store;
 
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Settings;
@@ -14,7 +15,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The part of a store node that replicates the namespace. */
 final class Voter implements AutoCloseable {
@@ -33,6 +35,13 @@ final class Voter implements AutoCloseable {
                         MAX_ENTRY_BYTES,
                         context.config().get(Settings.STORE_SNAPSHOT_EVERY)),
                 machine);
+        Metrics metrics = context.metrics();
+        Supplier<Optional<Query.Summary>> summary =
+                () -> replica.status().leading() ? Optional.of(machine.summary()) : Optional.empty();
+        metrics.watch(Gauges.STORE_OBJECTS, summary, Query.Summary::objects);
+        metrics.watch(Gauges.STORE_BYTES, summary, Query.Summary::bytes);
+        metrics.watch("store_copies_to_move", summary, Query.Summary::moves);
+        metrics.watch("store_term", () -> replica.status().term());
     }
 
     void leadIfLeader() {
@@ -43,26 +52,14 @@ final class Voter implements AutoCloseable {
         ReplicaStatus status = replica.status();
         List<String> problems = new ArrayList<>(status.problems());
         if (!status.leading()) {
-            return new NodeReport(problems.isEmpty(), false, problems, Map.of("store_term", status.term()));
+            return new NodeReport(problems.isEmpty(), false, problems);
         }
         Query.Summary summary = machine.summary();
         if (summary.unreadable() > 0) {
             problems.add("%d objects have no copy on a node that is up. Start the store nodes that are down."
                     .formatted(summary.unreadable()));
         }
-        return new NodeReport(
-                status.problems().isEmpty(),
-                true,
-                problems,
-                Map.of(
-                        Gauges.STORE_OBJECTS,
-                        summary.objects(),
-                        Gauges.STORE_BYTES,
-                        summary.bytes(),
-                        "store_copies_to_move",
-                        summary.moves(),
-                        "store_term",
-                        status.term()));
+        return new NodeReport(status.problems().isEmpty(), true, problems);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.TestNodes;
 import java.io.File;
 import java.io.IOException;
@@ -47,7 +48,9 @@ final class TestStore implements AutoCloseable {
     /** Returns when every running node serves. */
     void start(int... nodes) {
         for (int node : nodes) {
-            running.put(node, StoreNode.start(new NodeContext(config, spec(node), false, Environment.SYSTEM)));
+            running.put(
+                    node,
+                    Measured.start(new NodeContext(config, spec(node), false, Environment.SYSTEM), StoreNode::start));
         }
         until(
                 "all nodes serve",
@@ -83,11 +86,15 @@ final class TestStore implements AutoCloseable {
         until(
                 "there are three copies of each object",
                 () -> objects() == objects
-                        && gauge("store_copies_to_move") == 0
+                        && isBalanced()
                         && running.keySet().stream()
                                         .mapToInt(node -> blobs(node).size())
                                         .sum()
                                 == 3 * objects);
+    }
+
+    boolean isBalanced() {
+        return gauge("store_copies_to_move") == 0;
     }
 
     boolean allCopiesEqual(byte[] expected) {

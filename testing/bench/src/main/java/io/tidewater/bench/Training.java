@@ -1,7 +1,6 @@
 package io.tidewater.bench;
 
 import io.tidewater.base.ClusterStatus;
-import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Role;
 import io.tidewater.bench.dashboard.Historians;
@@ -16,6 +15,8 @@ import io.tidewater.bench.measure.Figures;
 import io.tidewater.bench.measure.HistoryFigures;
 import io.tidewater.bench.measure.Spread;
 import io.tidewater.bench.measure.Timeline;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ record Training(
         Spread dashboardMs,
         Map<HistoryQuery, HistoryFigures> history) {
     private static final int MOST_ANALYSTS = 200;
+    private static final long PROGRESS = 20 * Micros.SECOND;
 
     static Training run(Cluster cluster, Workload measured, Facts facts, RunOptions options, Consumer<String> wrong) {
         System.out.println("Training for " + options.training().toSeconds() + " s.");
@@ -53,7 +55,11 @@ record Training(
         long start = Micros.now();
         crowd.begin(start, RowClock.stoppedAt(facts.historyEnd()));
         historians.begin(start);
-        Environment.SYSTEM.sleep(options.training());
+        long end = start + Micros.of(options.training());
+        while (Micros.now() < end) {
+            Micros.sleepUntil(Math.min(end, Micros.now() + PROGRESS));
+            System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes(cluster));
+        }
         historians.stop();
         crowd.stop();
         timeline.record(cluster.status());
@@ -65,5 +71,16 @@ record Training(
                 Timeline.peak(ends.subList(1, 2), ClusterStatus::storeBytes),
                 Figures.waits(readings.reads().stream()),
                 HistoryFigures.of(historians.asked().stream()));
+    }
+
+    private static String indexes(Cluster cluster) {
+        try (Connection applied = cluster.mirror("applied")) {
+            return "Indexes, with runs, bytes and rows: "
+                    + Sql.rows(
+                            applied,
+                            "SELECT column_name, runs, bytes, covered_rows, target_rows FROM tidewater.indexes");
+        } catch (SQLException e) {
+            return "The indexes cannot be listed: " + e.getMessage();
+        }
     }
 }

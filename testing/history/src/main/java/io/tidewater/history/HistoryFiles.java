@@ -5,10 +5,12 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.bench.Threads;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
@@ -38,6 +40,11 @@ public final class HistoryFiles {
 
     private static final Duration SCHEMA_PATIENCE = Duration.ofMinutes(5);
     private static final Duration POLL = Duration.ofMillis(250);
+
+    /** So many writers can overwhelm a small store for a while. */
+    private static final RetryPolicy AFTER_OUTAGE = RetryPolicy.doubling(Duration.ofSeconds(4), Duration.ofSeconds(30))
+            .atMost(8)
+            .withJitter();
 
     /** @param written how many of the runs had to be written */
     public record Summary(int runs, int written, long files, long bytes, long liveRows, long deletedRows) {}
@@ -81,7 +88,11 @@ public final class HistoryFiles {
         var done = new AtomicInteger();
         Threads.forEach("history writer", writers, missing.size(), index -> {
             PlannedRun run = missing.get(index);
-            runs.put(run, write(run, Objects.requireNonNull(schemas.get(run.table()))));
+            TableSchema schema = Objects.requireNonNull(schemas.get(run.table()));
+            runs.put(
+                    run,
+                    AFTER_OUTAGE.call(
+                            bench.environment(), () -> write(run, schema), StoreException.class, e -> !e.permanent()));
             if (done.incrementAndGet() % 100 == 0) {
                 System.out.printf("Written %,d of %,d runs of files.%n", done.get(), missing.size());
             }

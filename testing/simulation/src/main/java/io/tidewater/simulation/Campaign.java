@@ -11,7 +11,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Runs many seeds side by side: {@code Campaign FIRST COUNT THREADS}. It prints each failure, and exits 1 if there is one. */
 public final class Campaign {
     /** What the seeds that passed add up to, and why the others failed. */
-    public record Result(long versions, long epochs, long answers, long indexedScans, List<AssertionError> failures) {}
+    public record Result(
+            long versions,
+            long epochs,
+            long answers,
+            long indexedScans,
+            long expiredPages,
+            List<AssertionError> failures) {}
 
     private Campaign() {}
 
@@ -47,6 +53,7 @@ public final class Campaign {
                 outcomes.stream().mapToLong(Simulation.Outcome::epochs).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::answers).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::indexedScans).sum(),
+                outcomes.stream().mapToLong(Simulation.Outcome::expiredPages).sum(),
                 List.copyOf(failures));
     }
 }

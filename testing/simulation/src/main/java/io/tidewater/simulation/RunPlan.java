@@ -47,7 +47,8 @@ record RunPlan(
                 random.nextInt(2, 5),
                 pick(random, 0, 1 << 24, 1 << 24),
                 pick(random, 1, 1, 100),
-                random.nextInt(2, 12));
+                random.nextInt(2, 12),
+                pick(random, 2, 6, 512));
         long batchBytes = pick(random, 500, 3000, 1 << 20);
         CaptureOptions capture = new CaptureOptions(
                 Duration.ofMillis(250),
@@ -73,7 +74,8 @@ record RunPlan(
     }
 
     ApplyOptions apply(String name) {
-        return new ApplyOptions(name, MIRROR, interval, changesRetention, tablesRetention, limits);
+        return new ApplyOptions(name, MIRROR, interval, changesRetention, tablesRetention, limits)
+                .withPurgeWithin(changesRetention.multipliedBy(2));
     }
 
     FollowerOptions query(String name) {

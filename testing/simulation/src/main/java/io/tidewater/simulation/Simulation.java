@@ -41,7 +41,8 @@ public final class Simulation {
     private static final Duration TICK = Duration.ofMillis(100);
 
     /** @param digest of every write to the store, with its time and bytes */
-    public record Outcome(long digest, long versions, long epochs, long answers, long indexedScans) {}
+    public record Outcome(
+            long digest, long versions, long epochs, long answers, long indexedScans, long expiredPages) {}
 
     private final RandomGenerator random;
     private final RunPlan plan;
@@ -83,7 +84,8 @@ public final class Simulation {
                 state.version().value(),
                 state.epoch().value(),
                 simulation.analysts.answers(),
-                simulation.analysts.indexedScans());
+                simulation.analysts.indexedScans(),
+                simulation.ledger.expiredPages());
     }
 
     private void play() {
@@ -255,7 +257,7 @@ public final class Simulation {
                 Promise.TIDY,
                 () -> {
                     garbage.removeIf(key -> ledger.get(key).isEmpty()
-                            || ledger.state().uses().containsKey(key)
+                            || ledger.state().objects().anyMatch(key::equals)
                             || ledger.state().checkpoint().objects().contains(key));
                     return garbage.isEmpty();
                 },

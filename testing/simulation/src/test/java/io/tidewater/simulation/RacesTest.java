@@ -15,6 +15,7 @@ import io.tidewater.table.state.Control;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.Measured;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forces each race of the protocol. The stage checks every promise at every write, whatever else a test asserts. */
 class RacesTest {
@@ -210,6 +212,42 @@ class RacesTest {
         stage.checkMirrorIsWhole();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFeedPageThatStallsBeforeItsEntryIsNeitherSweptNorLeft(boolean succeeded) {
+        first.duties.remove(Duty.COMPACT_TABLES);
+        for (int id = 10; id < 14; id++) {
+            stage.write(id);
+            stage.catchUp(capture, first);
+        }
+        AtomicBoolean stalled = new AtomicBoolean();
+        first.store.follow(new FaultyStore.Script() {
+            @Override
+            public Fault before(Verb verb, String key) {
+                return Fault.NONE;
+            }
+
+            @Override
+            public void after(Verb verb, String key) {
+                if (verb == Verb.CREATE && key.startsWith("tables/") && !stalled.getAndSet(true)) {
+                    stage.run(Stage.RETENTION.multipliedBy(4), succeeded ? second : first);
+                }
+            }
+        });
+
+        first.worker.step(Duty.COMPACT_TABLES);
+        first.duties.add(Duty.COMPACT_TABLES);
+        stage.run(Stage.RETENTION.multipliedBy(4), first, second);
+
+        assertThat(stalled).isTrue();
+        assertThat(stage.ledger.state().table(Stage.TABLE.id()).feed().pages()).isNotEmpty();
+        assertThat(stage.ledger.needed())
+                .containsAll(stage.ledger.keys().stream()
+                        .filter(key -> key.startsWith("tables/"))
+                        .toList());
+        stage.checkMirrorIsWhole();
+    }
+
     @Test
     void aSweepThatStallsAfterListingCondemnsNothingOfItsSuccessor() {
         stage.environment.sleep(Stage.RETENTION);
@@ -250,7 +288,7 @@ class RacesTest {
                 second);
 
         assertThat(raced).hasPositiveValue();
-        assertThat(second.worker.report().gauge("apply_jobs_total").orElseThrow())
+        assertThat(Measured.gauge(second.worker::register, "apply_jobs_total").orElseThrow())
                 .isPositive();
         stage.checkMirrorIsWhole();
     }

@@ -19,6 +19,7 @@ class SimulationTest {
         assertThat(result.epochs()).isGreaterThan(SEEDS);
         assertThat(result.answers()).isGreaterThan(SEEDS * 5);
         assertThat(result.indexedScans()).isGreaterThan(SEEDS);
+        assertThat(result.expiredPages()).isGreaterThan(SEEDS);
     }
 
     @ParameterizedTest

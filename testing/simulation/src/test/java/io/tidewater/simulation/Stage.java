@@ -51,7 +51,7 @@ final class Stage {
                     new Column(2, "value", ColumnType.of(ColumnType.Kind.BIGINT), true)),
             List.of(1));
     /** Every compaction of target files is large enough to be posted as a job. */
-    private static final Limits LIMITS = new Limits(1, 1 << 20, 1_000_000, 8000, 100, 4, 1 << 24, 1, 4);
+    private static final Limits LIMITS = new Limits(1, 1 << 20, 1_000_000, 8000, 100, 4, 1 << 24, 1, 4, 2);
 
     private static final Duration TICK = Duration.ofMillis(500);
 

@@ -7,6 +7,7 @@ import io.tidewater.log.Chain;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Condemned;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +78,13 @@ public final class Cleaner {
 
     private Stream<Change> expire(TableState table) {
         long due = committer.clockMillis() - changesRetention.toMillis();
+        List<FeedPage> pages = table.feed().pages();
+        if (!pages.isEmpty()) {
+            long expired = pages.stream()
+                    .takeWhile(page -> page.appliedMillis() <= due)
+                    .count();
+            return expired == 0 ? Stream.empty() : Stream.of(new Change.FeedPagesExpired(table.id(), (int) expired));
+        }
         return table.feed().items().entrySet().stream()
                 .takeWhile(item -> item.getValue().appliedMillis() <= due)
                 .reduce((_, later) -> later)

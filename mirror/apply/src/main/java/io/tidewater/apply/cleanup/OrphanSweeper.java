@@ -43,7 +43,10 @@ public final class OrphanSweeper {
             prefixes.add(Metalog.OBJECT_PREFIX);
         }
         List<String> page = bench.list(prefixes.element(), after, PAGE);
-        committer.commit(now -> condemn(now, page));
+        // What is used now is condemned by the entry that stops using it. The search is kept out of the committer's
+        // turn.
+        List<String> suspects = committer.state().unusedAmong(page);
+        committer.commit(now -> condemn(now, suspects));
         after = page.size() < PAGE ? "" : page.getLast();
         if (after.isEmpty()) {
             prefixes.remove();
@@ -54,9 +57,7 @@ public final class OrphanSweeper {
     /** Runs in the committer's turn: a staging that has ended by now has nothing in flight, so the state knows all of its entries. */
     private List<Change> condemn(MirrorState state, List<String> keys) {
         Set<String> orphans = new TreeSet<>();
-        keys.stream()
-                .filter(key -> !state.uses().containsKey(key) && hasEnded(state, key))
-                .forEach(orphans::add);
+        state.unusedAmong(keys).stream().filter(key -> hasEnded(state, key)).forEach(orphans::add);
         state.checkpoint().objects().forEach(orphans::remove);
         if (!orphans.isEmpty()) {
             state.condemned().values().forEach(condemned -> condemned.objects().forEach(orphans::remove));

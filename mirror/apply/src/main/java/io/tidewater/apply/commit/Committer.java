@@ -86,8 +86,9 @@ public final class Committer {
         return startMillis + TimeUnit.NANOSECONDS.toMillis(environment.nanoTime() - startNanos);
     }
 
+    /** Its number is the log's clock where that is free, which tells {@link Purge} how old its objects are. */
     public Staging staging() {
-        long number = stagings.incrementAndGet();
+        long number = stagings.updateAndGet(last -> Math.max(last + 1, clockMillis()));
         openStagings.add(number);
         return new Staging(this, new ObjectNames.Owner(writer.epoch().value(), number));
     }

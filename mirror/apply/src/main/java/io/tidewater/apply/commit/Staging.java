@@ -21,7 +21,7 @@ public final class Staging implements AutoCloseable {
     /** A key for a new file or pack. Throws {@link FencedException} once no more work is of use. */
     public String nextKey() {
         committer.checkLeads();
-        return owner.key(ObjectNames.TABLES, Long.toString(objects.incrementAndGet()));
+        return owner.dataKey(Long.toString(objects.incrementAndGet()));
     }
 
     @Override

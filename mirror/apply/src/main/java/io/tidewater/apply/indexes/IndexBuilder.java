@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Tiers;
@@ -49,13 +50,19 @@ public final class IndexBuilder {
     private static final int BYTES_PER_VALUE = 10;
 
     private static final int FAN_IN = 4;
+
+    /** A merge of large runs sends gigabytes through the store, to save a lookup a few requests that run side by side. */
+    private static final int LARGE_FAN_IN = 16;
+
     private static final int TASKS_PER_THREAD = 4;
 
     private final Workbench bench;
     private final Committer committer;
     private final DeleteVectors vectors;
+    private final Purge purge;
 
-    public IndexBuilder(Workbench bench, Committer committer, DeleteVectors vectors) {
+    public IndexBuilder(Workbench bench, Committer committer, DeleteVectors vectors, Purge purge) {
+        this.purge = purge;
         this.bench = bench;
         this.committer = committer;
         this.vectors = vectors;
@@ -64,7 +71,9 @@ public final class IndexBuilder {
     /** Writes a few runs for files that have none, and returns whether there were any. One thread at a time calls it. */
     public boolean coverFiles() {
         return runSome(
-                0.75, (table, index) -> batches(table, index).stream().map(files -> () -> cover(table, index, files)));
+                1.25,
+                TASKS_PER_THREAD,
+                (table, index) -> batches(table, index).stream().map(files -> () -> cover(table, index, files)));
     }
 
     /**
@@ -114,25 +123,31 @@ public final class IndexBuilder {
     /** Does a few merges, and returns whether any was due. One thread at a time calls it. */
     public boolean mergeRuns() {
         committer.commit(IndexBuilder::removeEmptied);
-        return runSome(0.25, (table, index) -> merges(table, index).map(runs -> () -> merge(table, index, runs)));
+        return runSome(1, 1, (table, index) -> merges(table, index, false));
     }
 
-    /** Indexes take turns, on this share of the node's threads, so that apply keeps the rest. */
-    private boolean runSome(double share, BiFunction<TableState, TableIndex, Stream<Runnable>> tasksOf) {
+    /** The same for the runs that {@link #mergeRuns} leaves alone. */
+    public boolean mergeLargeRuns() {
+        return runSome(0.1, 1, (table, index) -> merges(table, index, true));
+    }
+
+    /** Indexes take turns. A task has half the memory of one of apply's, and waits for the store half of its time. */
+    private boolean runSome(
+            double share, int tasksPerThread, BiFunction<TableState, TableIndex, Stream<Runnable>> tasksOf) {
         int width = (int) Math.ceil(share * bench.limits().parallelism());
         List<List<Runnable>> due = committer.state().tables().values().stream()
                 .flatMap(table -> table.indexes().values().stream()
                         .filter(index -> index.definition().fits(table.schema()))
                         .map(index -> tasksOf.apply(table, index)
-                                .limit((long) width * TASKS_PER_THREAD)
+                                .limit((long) width * tasksPerThread)
                                 .toList()))
                 .filter(tasks -> !tasks.isEmpty())
                 .toList();
-        List<Runnable> chosen = IntStream.range(0, width * TASKS_PER_THREAD)
+        List<Runnable> chosen = IntStream.range(0, width * tasksPerThread)
                 .boxed()
                 .flatMap(turn ->
                         due.stream().filter(tasks -> turn < tasks.size()).map(tasks -> tasks.get(turn)))
-                .limit(Math.max(due.size(), width * TASKS_PER_THREAD))
+                .limit(Math.max(due.size(), width * tasksPerThread))
                 .toList();
         bench.computeAside(chosen, width, task -> {
             task.run();
@@ -158,22 +173,29 @@ public final class IndexBuilder {
                 file -> file.liveRows() * entryBytes + Inputs.fetchedBytes(file.file()));
     }
 
-    private Stream<List<IndexRun>> merges(TableState table, TableIndex index) {
+    private Stream<Runnable> merges(TableState table, TableIndex index, boolean large) {
         List<IndexRun> bySize = index.runs().values().stream()
-                .filter(run -> run.liveRows(table) > 0)
+                .filter(run -> run.liveRows(table) > 0 && isLarge(run) == large)
                 .sorted(Comparator.comparingLong((IndexRun run) -> run.liveRows(table))
                         .reversed())
                 .toList();
         // While a table is first indexed, waiting for more runs saves merging their entries several times.
-        int fanIn = batches(table, index).size() > 1 ? PageStream.MOST_AT_ONCE / 2 : FAN_IN;
+        int fanIn = batches(table, index).size() > 1 ? PageStream.MOST_AT_ONCE : large ? LARGE_FAN_IN : FAN_IN;
         List<List<IndexRun>> ripe = Tiers.ripe(bySize, run -> run.liveRows(table), 1, fanIn);
-        return ripe.isEmpty()
+        Stream<List<IndexRun>> chosen = ripe.isEmpty()
                 ? bySize.stream()
-                        .filter(run -> hasLostFiles(table, run) && run.liveRows(table) < run.entries() / 2)
+                        .filter(run -> (hasLostFiles(table, run) && run.liveRows(table) < run.entries() / 2)
+                                || purge.isDue(table, run.fileIds(), run.objects()))
                         .map(List::of)
                 : ripe.stream()
                         .flatMap(runs -> Lists.partition(runs, PageStream.MOST_AT_ONCE).stream())
-                        .filter(runs -> runs.size() > 1);
+                        .filter(runs -> runs.size() >= fanIn);
+        return chosen.map(runs -> () -> merge(table, index, runs));
+    }
+
+    /** A run's bytes never change, so no two threads merge the same one. */
+    private boolean isLarge(IndexRun run) {
+        return run.bytes() > bench.limits().taskBytes();
     }
 
     private static boolean hasLostFiles(TableState table, IndexRun run) {

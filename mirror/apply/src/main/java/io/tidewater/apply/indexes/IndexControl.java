@@ -2,6 +2,7 @@ package io.tidewater.apply.indexes;
 
 import io.tidewater.apply.work.Pace;
 import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
@@ -16,7 +17,7 @@ import java.util.UUID;
 /** Makes and drops indexes by name, from any process that can write to the store. Each call waits for the committer. */
 public final class IndexControl {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
-    private static final Duration POLL = Duration.ofMillis(200);
+    private static final RetryPolicy POLL = RetryPolicy.every(Duration.ofMillis(200));
 
     private final Environment environment;
     private final ObjectStore store;
@@ -53,12 +54,12 @@ public final class IndexControl {
     private void send(IndexRequest request) {
         String key = IndexRequests.send(environment, store, request);
         Pace deadline = new Pace(environment, PATIENCE).restart();
-        while (Retries.call(environment, () -> store.get(key)).isPresent()) {
-            if (deadline.isDue()) {
-                throw new UserError(
-                        "The request is stored, but no apply node has taken it up. The next that leads will.");
-            }
-            environment.sleep(POLL);
+        boolean takenUp = POLL.poll(
+                environment,
+                () -> Retries.call(environment, () -> store.get(key)).isEmpty(),
+                gone -> gone || deadline.isDue());
+        if (!takenUp) {
+            throw new UserError("The request is stored, but no apply node has taken it up. The next that leads will.");
         }
     }
 

@@ -47,7 +47,7 @@ public final class IndexRunWriter {
     private static final int MOST_PAGE_BYTES = 256 << 10;
     private static final int STEPS_PER_PAGE = 8;
     private static final int MOST_RANGE_BYTES = 4 << 20;
-    private static final int UPLOADS_AT_ONCE = 3;
+    private static final int UPLOADS_AT_ONCE = 5;
 
     /** Entries are sorted in pieces that the processor's caches hold, and these are merged. */
     private static final int MOST_PIECE_BYTES = 16 << 20;
@@ -154,7 +154,7 @@ public final class IndexRunWriter {
     }
 
     private Iterator<RowBlock> read(List<DataFile> parts) {
-        return Iterators.concat(Iterators.transform(parts.iterator(), part -> new PageStream(bench, part, columns)));
+        return new PageStream(bench, parts, columns);
     }
 
     private List<DataFile> write(List<Iterator<RowBlock>> sorted) {

@@ -1,6 +1,7 @@
 package io.tidewater.apply.indexes;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.index.IndexPages;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The pages of one part of a run, in order. It fetches several at a time, one window ahead of its reader. */
+/** The pages of a run, in order. It fetches several at a time, one window ahead of its reader. */
 final class PageStream extends AbstractIterator<RowBlock> {
     /** The most streams that one merge reads. */
     static final int MOST_AT_ONCE = 32;
@@ -23,44 +24,47 @@ final class PageStream extends AbstractIterator<RowBlock> {
     private final List<Column> columns;
     private final Iterator<List<DataFile>> windows;
     private Iterator<RowBlock> current = Collections.emptyIterator();
-    private @Nullable CompletableFuture<Iterator<RowBlock>> ahead;
+    private CompletableFuture<Iterator<RowBlock>> ahead;
 
-    PageStream(Workbench bench, DataFile part, List<Column> columns) {
+    PageStream(Workbench bench, List<DataFile> parts, List<Column> columns) {
         this.bench = bench;
         this.columns = columns;
-        List<DataFile> pages =
-                IndexPages.pages(part, IndexPages.directoryOf(part).read(bench.environment(), bench.store()));
-        windows = Tiers.within(bench.limits().taskBytes() / (4 * MOST_AT_ONCE), pages, DataFile::length)
-                .iterator();
+        windows = Iterators.concat(Iterators.transform(
+                parts.iterator(),
+                part -> Tiers.within(
+                                bench.limits().taskBytes() / (4 * MOST_AT_ONCE),
+                                IndexPages.pages(
+                                        part, IndexPages.directoryOf(part).read(bench.environment(), bench.store())),
+                                DataFile::length)
+                        .iterator()));
         ahead = fetchNext();
     }
 
     @Override
     protected @Nullable RowBlock computeNext() {
-        if (!current.hasNext() && ahead != null) {
+        if (!current.hasNext()) {
             current = bench.join(ahead);
             ahead = fetchNext();
         }
         return current.hasNext() ? current.next() : endOfData();
     }
 
-    private @Nullable CompletableFuture<Iterator<RowBlock>> fetchNext() {
-        if (!windows.hasNext()) {
-            return null;
-        }
-        List<DataFile> pages = windows.next();
+    /** Only one runs at a time, so it has the windows to itself. */
+    private CompletableFuture<Iterator<RowBlock>> fetchNext() {
+        return CompletableFuture.supplyAsync(
+                () -> windows.hasNext() ? fetch(windows.next()) : Collections.emptyIterator(),
+                bench.environment().io());
+    }
+
+    private Iterator<RowBlock> fetch(List<DataFile> pages) {
         long start = pages.getFirst().offset();
         Extent window = new Extent(
                 pages.getFirst().object(),
                 start,
                 Math.toIntExact(pages.getLast().offset() + pages.getLast().length() - start));
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    byte[] bytes = window.read(bench.environment(), bench.store());
-                    return pages.stream()
-                            .map(page -> IndexPages.read(page, bytes, page.offset() - start, columns))
-                            .iterator();
-                },
-                bench.environment().io());
+        byte[] bytes = window.read(bench.environment(), bench.store());
+        return pages.stream()
+                .map(page -> IndexPages.read(page, bytes, page.offset() - start, columns))
+                .iterator();
     }
 }

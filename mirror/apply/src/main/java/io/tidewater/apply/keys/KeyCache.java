@@ -105,7 +105,23 @@ public final class KeyCache {
         }
     }
 
-    /** The same for a REWRITES segment. */
+    /** The same for one that another node wrote, in two requests where lookups would make one for each row group. */
+    public void fetch(TableSchema table, DataFile file) {
+        FileIndex index = FileIndex.read(file, source(file));
+        learn(table, file, new ParquetReader(index, keysIn(table, index.rowGroups(), source(file))));
+    }
+
+    static ByteSource keysIn(TableSchema table, List<RowGroup> groups, ByteSource file) {
+        return file.gathered(groups.stream()
+                .flatMap(group -> group.chunks(table.keyColumns()).stream())
+                .toList());
+    }
+
+    public boolean knows(DataFile file) {
+        return cache.asMap().containsKey(new GroupsOf(Inputs.extent(file)));
+    }
+
+    /** Like {@link #learn}, for a REWRITES segment. */
     public Outline learnRewrites(TableSchema table, DataFile file, ParquetReader reader) {
         remember(table, file, reader.index());
         RoaringBitmap dead = new RoaringBitmap();

@@ -95,9 +95,7 @@ public final class KeyStocker {
         ByteSource source = ByteSource.of(bench.environment(), bench.store(), file);
         byte[] index = source.read(file.indexOffset(), file.indexLength());
         List<RowGroup> groups = FileIndex.read(file, (_, _) -> index).rowGroups();
-        ByteSource keys = source.gathered(groups.stream()
-                .flatMap(group -> group.chunks(table.keyColumns()).stream())
-                .toList());
+        ByteSource keys = KeyCache.keysIn(table, groups, source);
         disk.write(
                 KeyDisk.Owner.of(file),
                 LongStream.range(INDEX, groups.size()).toArray(),

@@ -57,8 +57,7 @@ public final class JobRunner {
     private JobBoard.Report run(ObjectNames.Owner job, String attempt, Rewrite rewrite, boolean onCommitter) {
         AtomicInteger count = new AtomicInteger();
         // Two nodes can come to run one job, so the names tell their files apart.
-        Outputs outputs =
-                new Outputs(bench, () -> job.key(ObjectNames.TABLES, attempt + "-" + count.incrementAndGet()));
+        Outputs outputs = new Outputs(bench, () -> job.dataKey(attempt + "-" + count.incrementAndGet()));
         try {
             Inputs inputs = new Inputs(bench, rewrite.inputs().stream().map(TargetFile::file));
             Rewrite.Result result = rewrite.run(bench, inputs, vectors, outputs, (file, reader) -> {

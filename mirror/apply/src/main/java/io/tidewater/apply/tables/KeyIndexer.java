@@ -2,6 +2,7 @@ package io.tidewater.apply.tables;
 
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
+import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyRunWriter;
@@ -34,11 +35,19 @@ public final class KeyIndexer {
     private final Committer committer;
     private final KeyCache keys;
     private final DeleteVectors vectors;
+    private final Purge purge;
     private final Duration pause;
     /** By table, the id up to which its files have been found to need no key run. */
     private final Map<Integer, Long> checkedThrough = new HashMap<>();
 
-    public KeyIndexer(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors, Duration interval) {
+    public KeyIndexer(
+            Workbench bench,
+            Committer committer,
+            KeyCache keys,
+            DeleteVectors vectors,
+            Purge purge,
+            Duration interval) {
+        this.purge = purge;
         this.bench = bench;
         this.committer = committer;
         this.keys = keys;
@@ -52,7 +61,8 @@ public final class KeyIndexer {
         checkedThrough.keySet().retainAll(committer.state().tables().keySet());
         for (int id : committer.state().tables().keySet()) {
             TableState table = committer.state().tables().get(id);
-            worked |= table != null && (dropUnused(table) || indexNewFiles(table) || mergeRuns(table));
+            worked |=
+                    table != null && (dropUnused(table) || indexNewFiles(table) || mergeRuns(table) || purgeRun(table));
         }
         return worked ? Duration.ZERO : pause;
     }
@@ -110,6 +120,13 @@ public final class KeyIndexer {
                 .filter(runs -> maskBytes(table, runs) <= bench.limits().taskBytes())
                 .findFirst();
         return chosen.isPresent() && write(table, List.of(), chosen.get());
+    }
+
+    private boolean purgeRun(TableState table) {
+        Optional<KeyRun> due = table.keyRuns().values().stream()
+                .filter(run -> purge.isDue(table, run.fileIds(), run.objects()))
+                .findFirst();
+        return due.isPresent() && write(table, List.of(), List.of(due.get()));
     }
 
     /** A merge holds the deletes of all files that it covers. */

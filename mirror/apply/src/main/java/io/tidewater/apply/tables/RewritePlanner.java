@@ -1,5 +1,7 @@
 package io.tidewater.apply.tables;
 
+import com.google.common.collect.Lists;
+import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.table.metalog.Segment;
@@ -21,8 +23,10 @@ final class RewritePlanner {
     private static final int SMALLEST_BYTES = 4096;
 
     private final Limits limits;
+    private final Purge purge;
 
-    RewritePlanner(Limits limits) {
+    RewritePlanner(Limits limits, Purge purge) {
+        this.purge = purge;
         this.limits = limits;
     }
 
@@ -61,11 +65,35 @@ final class RewritePlanner {
                     .findFirst()
                     .ifPresent(run -> jobs.add(run.files()));
         }
+        jobs.forEach(job -> job.forEach(file -> taken.add(file.id())));
+        if (files.stream().noneMatch(file -> busy.contains(file.id()) && purge.isDue(table, file))) {
+            jobs.addAll(purges(table, runs, taken));
+        }
         return jobs.stream().map(inputs -> new Rewrite(table, inputs)).toList();
     }
 
+    /** Only neighbours within a run are written together, so that no new file's keys span those of one that stays. */
+    private List<List<TargetFile>> purges(TableSchema table, List<Run> runs, Set<Long> taken) {
+        List<List<TargetFile>> due = runs.stream()
+                .flatMap(run ->
+                        Tiers.stretches(run.files(), file -> !taken.contains(file.id()) && purge.isDue(table, file))
+                                .stream())
+                .flatMap(stretch -> Lists.partition(stretch, 2 * limits.fanIn()).stream())
+                .toList();
+        // A round takes as many as make one large job, which leaves room for other compactions.
+        return due.isEmpty()
+                ? due
+                : Tiers.within(limits.largestRunBytes(), due, job -> new Rewrite(table, job).bytes())
+                        .getFirst();
+    }
+
+    /** Whether the file is to be written again whatever its neighbours do. */
+    boolean awaitsRewrite(TableSchema table, TargetFile file) {
+        return needsLayingOut(file) || purge.isDue(table, file);
+    }
+
     /** Such files move to the layout by column one run of a table at a time. */
-    boolean needsLayingOut(TargetFile file) {
+    private boolean needsLayingOut(TargetFile file) {
         return file.file().isInterleaved() && file.file().length() >= limits.settledBytes();
     }
 

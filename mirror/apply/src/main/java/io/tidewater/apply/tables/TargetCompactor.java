@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.ObjectNames;
+import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.indexes.IndexBuilder;
 import io.tidewater.apply.keys.KeyCache;
@@ -54,15 +55,15 @@ public final class TargetCompactor {
     private long rounds;
 
     public TargetCompactor(
-            Workbench bench, Committer committer, Applier applier, KeyCache keys, DeleteVectors vectors) {
+            Workbench bench, Committer committer, Applier applier, KeyCache keys, DeleteVectors vectors, Purge purge) {
         this.bench = bench;
         this.committer = committer;
         this.applier = applier;
         this.keys = keys;
         this.vectors = vectors;
-        planner = new RewritePlanner(bench.limits());
+        planner = new RewritePlanner(bench.limits(), purge);
         board = new JobBoard(bench);
-        indexes = new IndexBuilder(bench, committer, vectors);
+        indexes = new IndexBuilder(bench, committer, vectors, purge);
     }
 
     public boolean hasPostedJobs() {
@@ -100,6 +101,13 @@ public final class TargetCompactor {
         TableState table = committer.state().tables().get(job.table().id());
         if (table != null
                 && job.inputs().stream().anyMatch(input -> table.files().containsKey(input.id()))) {
+            bench.lookUp(
+                    files.stream().filter(file -> !keys.knows(file)).toList(),
+                    bench.limits().fileBytes(),
+                    file -> {
+                        keys.fetch(job.table(), file);
+                        return file;
+                    });
             applier.adopt(
                     List.of(new Rewrite.Result(job, files)), indexes.coverAhead(table, files, job.lineage(), staging));
         }
@@ -121,7 +129,7 @@ public final class TargetCompactor {
             List<TargetFile> files = Lists.newArrayList(
                             Iterables.limit(table.files().descendingMap().values(), depth))
                     .reversed();
-            if (files.stream().anyMatch(planner::needsLayingOut)) {
+            if (files.stream().anyMatch(file -> planner.awaitsRewrite(table.schema(), file))) {
                 postponed.put(table.id(), depth);
             }
             for (Rewrite job : planner.plan(table.schema(), files, busy, nowMicros)) {

@@ -12,6 +12,7 @@ package io.tidewater.apply.work;
  * @param keyCacheBytes for the keys of target files
  * @param recentDeleteBytes a file's deletes move out of the log once they take this much there
  * @param checkpointEntries the fewest entries between checkpoints
+ * @param feedPageSteps the most steps in a page of a feed
  */
 public record Limits(
         int parallelism,
@@ -22,7 +23,8 @@ public record Limits(
         int fanIn,
         long keyCacheBytes,
         int recentDeleteBytes,
-        int checkpointEntries) {
+        int checkpointEntries,
+        int feedPageSteps) {
     private static final int MB = 1 << 20;
 
     /** Merges take about half of the heap, and keys a quarter. */
@@ -30,7 +32,7 @@ public record Limits(
         long taskBytes = Math.clamp(heapBytes / 12, 16L * MB, 384L * MB);
         int fileBytes = (int) Math.min(taskBytes / 4, 64L * MB);
         int parallelism = Math.clamp(heapBytes / 2 / (taskBytes + 3L * fileBytes), 1, cores);
-        return new Limits(parallelism, taskBytes, 24_000_000, fileBytes, MB, 8, heapBytes / 4, 2048, 64);
+        return new Limits(parallelism, taskBytes, 24_000_000, fileBytes, MB, 8, heapBytes / 4, 2048, 64, 256);
     }
 
     /** The heap that all merges of changes may take together. */

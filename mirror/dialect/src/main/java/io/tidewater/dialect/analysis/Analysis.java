@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.ParameterTypes;
@@ -33,12 +34,14 @@ public final class Analysis {
     private static final LoadingCache<String, Node> INLINED =
             Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build(Parser::expression);
 
-    public record Result(Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes) {}
+    public record Result(
+            Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes, List<Relation> guarded) {}
 
     final Catalog catalog;
     final ParameterTypes parameters;
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
+    final ViewAnalyzer views = new ViewAnalyzer(this);
     final Set<SqlType> columnTypes = new LinkedHashSet<>();
     final ExcludedColumns excluded = new ExcludedColumns();
     private int steps;
@@ -73,7 +76,7 @@ public final class Analysis {
         Plan.Select plan = rows.project(rows.values().stream()
                 .map(value -> TextForms.toResult(analysis.functions, value))
                 .toList());
-        return new Result(plan, columns, analysis.parameters.resolved());
+        return new Result(plan, columns, analysis.parameters.resolved(), analysis.views.guarded());
     }
 
     ExpressionAnalyzer expressions(Scope scope) {

@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,7 +68,7 @@ final class CallAnalyzer {
                 ? special(name, arguments).or(() -> defined(name, arguments))
                 : Optional.empty();
         if (special.isPresent()) {
-            return special.get();
+            return keepingRows(special.get(), arguments);
         }
         List<SortKey> order = sortKeys(clauses.order());
         if (clauses.withinGroup()) {
@@ -77,7 +78,7 @@ final class CallAnalyzer {
         Role role = resolved.overload().role();
         check(name, role, clauses, arguments.isEmpty());
         if (role == Role.SCALAR) {
-            return resolved.build(Aggregate.Clauses.NONE);
+            return keepingRows(resolved.build(Aggregate.Clauses.NONE), arguments);
         }
         Expr filter = clauses.filter() == null
                 ? Core.TRUE
@@ -125,6 +126,14 @@ final class CallAnalyzer {
                 ? expressions.scope.order()
                 : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
         return resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
+    }
+
+    /** A definition may ignore an argument, but an aggregate or a set in it still decides how many rows there are. */
+    private Expr keepingRows(Expr result, List<Expr> arguments) {
+        Predicate<Expr> decidesRows = value -> Aggregation.isNeededBy(value) || Core.returnsSet(value);
+        return expressions.scope.arguments() != null || decidesRows.test(result)
+                ? result
+                : arguments.stream().filter(decidesRows).reduce(result, (kept, ignored) -> Core.after(ignored, kept));
     }
 
     /** A function with the same answer, for one that the engine gets wrong over this window. */
@@ -195,6 +204,10 @@ final class CallAnalyzer {
     /** A function that the server defines. */
     private Optional<Expr> defined(String name, List<Expr> arguments) {
         List<CatalogFunction> overloads = expressions.analysis.catalog.functions(name);
+        if (!overloads.isEmpty() && expressions.analysis.views.isInside()) {
+            // It would tell of the mirror's session or catalog, where the view's author meant the source's.
+            throw PgException.unsupported("calling " + name + " in a view");
+        }
         return overloads.stream()
                 .filter(function -> function.parameters().size() == arguments.size())
                 .findFirst()
@@ -216,7 +229,12 @@ final class CallAnalyzer {
         List<Expr> texts = arguments.stream()
                 .map(argument -> TextForms.print(functions, argument))
                 .toList();
-        if (!texts.stream().allMatch(Expr::isKnownEarly)) {
+        if (name.equals("set_config") && !texts.getFirst().isKnownEarly()) {
+            // pg_dump sets a setting only if pg_settings lists it, so this is refused only if a row comes to it.
+            return functions.inline(
+                    "\"#fail\"('0A000', 'calling set_config for ' || coalesce($1, 'NULL') || ' with values from rows is not supported')",
+                    List.of(texts.getFirst()));
+        } else if (!texts.stream().allMatch(Expr::isKnownEarly)) {
             throw PgException.unsupported("calling " + name + " with values from rows");
         }
         return new Expr.Hosted(name, texts);

@@ -11,9 +11,18 @@ import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
+import java.util.Map;
 
 /** Analyzes casts, with the modifiers of their types. */
 final class CastAnalyzer {
+    /** How PostgreSQL prints a whole number of each field, as it does in a view. */
+    private static final Map<String, String> PRINTED_FIELDS = Map.of(
+            "year", "\\d+ years?",
+            "month", "(\\d+ years?( -?\\d+ mons?)?|\\d+ mons?)",
+            "day", "\\d+ days?",
+            "hour", "\\d+:00:00",
+            "minute", "\\d+:\\d\\d:00",
+            "second", "\\d+:\\d\\d:\\d\\d");
 
     private final ExpressionAnalyzer expressions;
     private final Functions functions;
@@ -33,6 +42,8 @@ final class CastAnalyzer {
         if (name.name().equals("regproc")) {
             // The catalogs hold functions by their names.
             return functions.inline("\"#name_part\"($1::text, 1)", List.of(expressions.analyze(cast.value())));
+        } else if (name.name().equals("unknown") && !name.array() && cast.value() instanceof Node.Text literal) {
+            return expressions.analyze(literal);
         } else if (!name.fields().isEmpty()) {
             return intervalOfField(cast);
         }
@@ -81,12 +92,12 @@ final class CastAnalyzer {
     /** As in {@code INTERVAL '3' DAY}. */
     private Expr intervalOfField(Node.Cast cast) {
         List<String> fields = cast.type().fields();
-        if (fields.size() == 1
-                && cast.value() instanceof Node.Text(String amount)
-                && amount != null
-                && amount.matches("\\s*[+-]?\\d+\\s*")) {
-            return Casts.explicit(
-                    functions, new Expr.Constant(amount + " " + fields.getFirst(), SqlType.UNKNOWN), SqlType.INTERVAL);
+        if (fields.size() == 1 && cast.value() instanceof Node.Text(String amount) && amount != null) {
+            boolean bare = amount.matches("\\s*[+-]?\\d+\\s*");
+            if (bare || amount.matches("00:00:00|-?" + PRINTED_FIELDS.get(fields.getFirst()))) {
+                String text = bare ? amount + " " + fields.getFirst() : amount;
+                return Casts.explicit(functions, new Expr.Constant(text, SqlType.UNKNOWN), SqlType.INTERVAL);
+            }
         }
         throw PgException.unsupported("an interval with fields, other than a whole number of one field,");
     }

@@ -8,6 +8,7 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -25,7 +26,9 @@ final class ComputedColumns {
         }
         SortedMap<Integer, NamedValue> columns = new TreeMap<>();
         for (int i = 0; i < table.columns().size(); i++) {
-            columns.put(table.columns().get(i).id(), stored.names().columns().get(i));
+            columns.put(
+                    Column.place(table.columns().get(i).id()),
+                    stored.names().columns().get(i));
         }
         List<Plan.Projection> outputs = new ArrayList<>();
         stored.plan().slots().forEach(slot -> outputs.add(new Plan.Projection(slot, slot)));

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.table.schema.Column;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,7 +20,10 @@ final class ExcludedColumns {
     void add(Relation.Table table, List<Relation.Excluded> columns, int renamed) {
         for (Relation.Excluded column : columns) {
             names.add(column.name());
-            if (table.columns().stream().filter(kept -> kept.id() < column.id()).count() < renamed) {
+            if (table.columns().stream()
+                            .filter(kept -> Column.place(kept.id()) < column.id())
+                            .count()
+                    < renamed) {
                 throw refusal("a list of column aliases that reaches", column.name());
             }
         }

@@ -25,13 +25,16 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives expressions their types and meanings in one scope. */
 final class ExpressionAnalyzer {
+    private static final Set<Kind> PLAIN = Set.of(Kind.BOOL, Kind.BYTEA, Kind.UUID, Kind.JSONB);
 
     final Analysis analysis;
     final Functions functions;
@@ -50,20 +53,33 @@ final class ExpressionAnalyzer {
 
     /** PostgreSQL computes constants while it plans, and so fails on one even if no row would have come to it. */
     Expr analyze(Node node) {
-        Expr value = meaning(node);
+        return planned(meaning(node));
+    }
+
+    private Expr planned(Expr value) {
         return scope.arguments() == null && analysis.isReachable() ? computed(value) : value;
     }
 
-    /** Other errors wait for the run, as PostgreSQL's do where they come from a function that depends on a setting. */
     private static Expr computed(Expr value) {
         try {
             return Evaluator.constant(value);
         } catch (PgException e) {
-            if (e.state() == SqlState.DIVISION_BY_ZERO || e.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE) {
+            boolean arithmetic =
+                    e.state() == SqlState.DIVISION_BY_ZERO || e.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
+            if (arithmetic || !mayDependOnSettings(value)) {
                 throw e;
             }
             return value;
         }
+    }
+
+    /** PostgreSQL leaves for the run what depends on a zone, or on how a type other than the plain ones is spelt. */
+    private static boolean mayDependOnSettings(Expr value) {
+        Set<Kind> kinds = value.parts().stream().map(part -> part.type().kind()).collect(Collectors.toSet());
+        return kinds.contains(Kind.TIMESTAMPTZ)
+                || (kinds.stream().anyMatch(Kind::isString)
+                        && !kinds.stream()
+                                .allMatch(kind -> kind.isString() || kind.isNumber() || PLAIN.contains(kind)));
     }
 
     /** Analyzes terms of which the first that is decisive rules out the rest. */
@@ -285,13 +301,16 @@ final class ExpressionAnalyzer {
         return Core.array(
                 type,
                 elements.stream()
-                        .map(element -> Casts.toExactly(functions, element, type))
+                        .map(element -> planned(Casts.toExactly(functions, element, type)))
                         .toList());
     }
 
     private Expr subscript(Expr container, Expr index) {
         if (container.type().is(Kind.JSONB)) {
             return functions.inline("$1 #> ARRAY[$2::text]", List.of(container, index));
+        } else if (container.type().is(Kind.NAME) && Expr.integer(0).equals(index)) {
+            // A name is an array of bytes, and pg_dump looks at the first.
+            return functions.inline("$1::text::\"char\"", List.of(container));
         } else if (!container.type().is(Kind.ARRAY)) {
             throw new PgException(
                     SqlState.DATATYPE_MISMATCH,

@@ -27,6 +27,7 @@ import io.tidewater.pgwire.sql.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,26 +95,31 @@ final class FromAnalyzer {
             return aliased(common.get(), source.name(), source.alias());
         }
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
-        Relation relation = analysis.catalog
-                .relation(source.schema(), source.name())
+        Optional<Relation.Bound> bound = analysis.views.binding(source);
+        Relation relation = bound.map(it ->
+                        analysis.catalog.relation(it.now().schema(), it.now().name()))
+                .orElseGet(() -> analysis.catalog.relation(source.schema(), source.name()))
                 .orElseThrow(
                         () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
                                 .at(source.offset()));
-        return switch (relation) {
-            case Relation.View view -> {
-                Input rows = aliased(
-                        analysis.queries
-                                .analyze(Parser.query(view.sql()), Scope.ofDefinition(List.of()))
-                                .asInput(functions),
-                        source.name(),
-                        source.alias());
-                yield source.alias() != null
-                        ? rows
-                        : rows.under(FromNamespace.of(new FromNamespace.Table(
-                                view.schema(), view.name(), rows.names().columns(), List.of(), false, false)));
-            }
-            case Relation.Table table -> scan(table, source);
+        analysis.views.noteRead(relation);
+        List<Expr> key = new ArrayList<>();
+        Input rows = switch (relation) {
+            case Relation.View view ->
+                analysis.queries
+                        .analyze(Parser.query(view.sql()), Scope.ofDefinition(List.of()))
+                        .asInput(functions);
+            case Relation.SourceView view -> analysis.views.rows(view, source.offset());
+            case Relation.Table table -> scan(table, source, key);
         };
+        List<NamedValue> columns = bound.map(
+                        it -> analysis.views.columnsThen(it, rows.names().columns()))
+                .orElse(rows.names().columns());
+        Input named = aliased(rows.under(FromNamespace.of("", columns)), source.name(), source.alias());
+        FromNamespace.Table visible = named.names().tables().getFirst();
+        String schema = bound.map(it -> it.then().schema()).orElse(relation.schema());
+        return named.under(FromNamespace.of(new FromNamespace.Table(
+                source.alias() == null ? schema : "", visible.name(), visible.columns(), key, false, false)));
     }
 
     private Input sampled(Source.Sampled source) {
@@ -131,14 +137,16 @@ final class FromAnalyzer {
                 .named(all.names().tables().getFirst().name(), List.of());
     }
 
-    private Input scan(Relation.Table table, Source.Table source) {
-        analysis.excluded.add(
-                table,
-                analysis.catalog.excludedColumns(table),
-                source.alias() == null ? 0 : source.alias().columns().size());
+    /** Adds the values of the table's primary key to {@code key}. */
+    private Input scan(Relation.Table table, Source.Table source, List<Expr> key) {
+        if (!analysis.views.isInside()) {
+            analysis.excluded.add(
+                    table,
+                    analysis.catalog.excludedColumns(table),
+                    source.alias() == null ? 0 : source.alias().columns().size());
+        }
         List<Slot> slots = new ArrayList<>();
         List<NamedValue> columns = new ArrayList<>();
-        List<Expr> key = new ArrayList<>();
         for (Relation.Attribute column : table.columns()) {
             analysis.columnTypes.add(column.type());
             slots.add(new Slot(TextForms.scanned(column.type()), Derivation.implicit(column.collation())));
@@ -148,20 +156,16 @@ final class FromAnalyzer {
                 key.add(value);
             }
         }
-        Input named = aliased(
-                ComputedColumns.add(
-                        analysis,
-                        table,
-                        new Input(
-                                new Plan.Scan(table, slots),
-                                FromNamespace.of("", columns),
-                                List.of(),
-                                Sequence.ofTable(key))),
-                source.name(),
-                source.alias());
-        FromNamespace.Table visible = named.names().tables().getFirst();
-        return named.under(FromNamespace.of(new FromNamespace.Table(
-                source.alias() == null ? table.schema() : "", visible.name(), visible.columns(), key, false, false)));
+        Plan all = new Plan.Scan(table, slots);
+        boolean empty = source.only() && analysis.catalog.isPartitioned(table);
+        return ComputedColumns.add(
+                analysis,
+                table,
+                new Input(
+                        empty ? filtered(all, List.of(Core.not(Core.TRUE))) : all,
+                        FromNamespace.of("", columns),
+                        List.of(),
+                        Sequence.ofTable(key)));
     }
 
     private Input function(Source.Function source, Scope scope) {
@@ -216,7 +220,12 @@ final class FromAnalyzer {
                 SqlType.parse(json),
                 call.name());
         Expr objects = call.name().endsWith("set") ? functions.call(json + "_array_elements", argument) : argument;
-        Input rows = Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(new NamedValue("", objects)))
+        // Where the engine folds the outer values away, it would read the members even beside no row.
+        List<Expr> forEachRow = argument.slots().stream()
+                .limit(1)
+                .map(slot -> Core.not(Core.isNull(Core.isNull(slot))))
+                .toList();
+        Input rows = Rows.of(Plan.Values.ONE_ROW, forEachRow, List.of(new NamedValue("", objects)))
                 .asInput(functions);
         List<NamedValue> columns = new ArrayList<>();
         for (TypeName type : alias.types()) {

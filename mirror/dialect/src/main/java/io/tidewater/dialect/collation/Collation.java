@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
 import io.tidewater.pgwire.PgException;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +17,17 @@ import java.util.function.Supplier;
 public final class Collation {
     /** The engine's functions get only values, so they find a collation here. The source has few, and rarely changes one. */
     private static final Map<String, Collation> BY_FINGERPRINT = new ConcurrentHashMap<>();
+
+    /** A process on this machine that has translated what this one runs. */
+    public interface Origin {
+        /** See {@link Collation#definition}. */
+        Optional<String> definition(String fingerprint);
+
+        /** See {@link Collation#isConfirmed}, which takes seconds to find out. */
+        boolean isConfirmed(String fingerprint, Aspect aspect);
+    }
+
+    private static volatile Optional<Origin> origin = Optional.empty();
 
     static final Collation C = of(new SourceCollation(Collations.C, "pg_catalog", "C", Recipe.C, "", Map.of()));
 
@@ -47,7 +59,17 @@ public final class Collation {
     }
 
     public static Optional<Collation> find(String fingerprint) {
-        return Optional.ofNullable(BY_FINGERPRINT.get(fingerprint));
+        return Optional.ofNullable(BY_FINGERPRINT.get(fingerprint))
+                .or(() -> origin.flatMap(other -> other.definition(fingerprint))
+                        .map(json -> of(Json.parse(json.getBytes(StandardCharsets.UTF_8), SourceCollation.class))));
+    }
+
+    public static void learnFrom(Origin other) {
+        origin = Optional.of(other);
+    }
+
+    public String definition() {
+        return Json.text(source);
     }
 
     /** Stands for everything that this collation's answers depend on, so SQL that holds it can be a cache's key. */
@@ -70,12 +92,28 @@ public final class Collation {
 
     /** Text whose code points compare as the text does under this collation. */
     public String key(String text) {
+        requireOrderable(text);
+        return order.get().orElseThrow().key(text, isDeterministic());
+    }
+
+    /** As their {@link #key}s compare. */
+    public int compare(String left, String right) {
+        requireOrderable(left);
+        requireOrderable(right);
+        return compareOrderable(left, right);
+    }
+
+    int compareOrderable(String left, String right) {
+        int found = order.get().orElseThrow().compare(left, right);
+        return Integer.signum(found == 0 && isDeterministic() ? Order.BYTES.compare(left, right) : found);
+    }
+
+    void requireOrderable(String text) {
         require(Aspect.ORDER, text);
         if (strayMarks.get().test(text)) {
             throw refusal("ordering text with an accent that stands apart from any letter")
                     .withDetail("The source's ICU library gives such text no one place.");
         }
-        return order.get().orElseThrow().key(text, isDeterministic());
     }
 
     public String lower(String text) {
@@ -133,9 +171,18 @@ public final class Collation {
                 || (source.recipe().fixes(aspect) && !source.evidence().containsKey(aspect));
     }
 
+    /** Whether this machine gives the source's answers. */
+    public boolean isConfirmed(Aspect aspect) {
+        return confirmed(aspect).isPresent();
+    }
+
+    private Optional<Repertoire> confirmed(Aspect aspect) {
+        return Objects.requireNonNullElseGet(
+                confirmed.get(aspect), () -> confirmed.computeIfAbsent(aspect, this::confirm));
+    }
+
     private Repertoire trusted(Aspect aspect) {
-        Optional<Repertoire> trusted = confirmed.get(aspect);
-        return Objects.requireNonNullElseGet(trusted, () -> confirmed.computeIfAbsent(aspect, this::confirm))
+        return confirmed(aspect)
                 .orElseThrow(() -> refusal(aspect.activity() + " text").withDetail(whyUnconfirmed(aspect)));
     }
 
@@ -145,6 +192,9 @@ public final class Collation {
             return Optional.empty();
         }
         Repertoire characters = Repertoire.parse(evidence.characters());
+        if (origin.isPresent()) {
+            return Optional.of(characters).filter(_ -> origin.orElseThrow().isConfirmed(fingerprint, aspect));
+        }
         return Examination.of(source.recipe(), source.version(), aspect, characters)
                 .filter(own -> own.digest().equals(evidence.digest()))
                 .map(_ -> characters);

@@ -36,6 +36,11 @@ final class IcuOrder implements Order {
         return asText(raw.bytes, raw.size);
     }
 
+    @Override
+    public int compare(String left, String right) {
+        return collators.get().compare(left, right);
+    }
+
     /** The key's one zero, at its end, becomes {@link #END}. */
     static String asText(byte[] bytes, int size) {
         char[] key = new char[size];

@@ -47,6 +47,45 @@ final class LibcOrder implements Order {
         return key.toString();
     }
 
+    /** Most texts differ early on the first level. Whatever is less plain than that is left to the keys. */
+    @Override
+    public int compare(String left, String right) {
+        if (left.equals(right)) {
+            return 0;
+        }
+        byte[] a = left.getBytes(UTF_8);
+        byte[] b = right.getBytes(UTF_8);
+        int[] pair = new int[2];
+        boolean plain = !tables.countsPositions(0, 0);
+        for (int i = 0, j = 0; plain && i < a.length && j < b.length; ) {
+            int nextI = tables.read(a, i, pair, 0);
+            int nextJ = tables.read(b, j, pair, 1);
+            if (tables.isBackward(pair[0], 0) || tables.isBackward(pair[1], 0)) {
+                break;
+            }
+            int found = tables.compareFirstWeights(pair[0], pair[1]);
+            if (found != 0) {
+                return found;
+            }
+            int leftLength = tables.firstWeightLength(pair[0]);
+            int rightLength = tables.firstWeightLength(pair[1]);
+            plain = leftLength == rightLength || leftLength == 0 || rightLength == 0;
+            i = rightLength == 0 && leftLength > 0 ? i : nextI;
+            j = leftLength == 0 && rightLength > 0 ? j : nextJ;
+            if (plain && (i == a.length ? j < b.length && weighs(b, j) : j == b.length && weighs(a, i))) {
+                return i == a.length ? -1 : 1;
+            }
+        }
+        return Order.super.compare(left, right);
+    }
+
+    /** Whether the element at a place comes next on the first level. */
+    private boolean weighs(byte[] text, int at) {
+        int[] element = new int[1];
+        var _ = tables.read(text, at, element, 0);
+        return tables.hasWeight(element[0], 0) && !tables.isBackward(element[0], 0);
+    }
+
     /**
      * Lists the elements in the order in which a level compares them, and returns how many it does. A run of backward
      * elements should simply be reversed, but strcoll departs from that in two ways, and PostgreSQL with it.

@@ -104,14 +104,32 @@ final class LibcTables {
     int split(byte[] text, int[] elements) {
         int count = 0;
         for (int at = 0; at < text.length; count++) {
-            int found = byFirstByte.getAtIndex(JAVA_INT, Byte.toUnsignedInt(text[at++]));
-            if (found >= 0) {
-                elements[count] = found;
-            } else {
-                at += findSequence(-found, text, at, elements, count);
-            }
+            at = read(text, at, elements, count);
         }
         return count;
+    }
+
+    /** Stores the element that starts at a place, and returns where it ends. */
+    int read(byte[] text, int at, int[] elements, int index) {
+        int found = byFirstByte.getAtIndex(JAVA_INT, Byte.toUnsignedInt(text[at]));
+        elements[index] = found;
+        return at + 1 + (found >= 0 ? 0 : findSequence(-found, text, at + 1, elements, index));
+    }
+
+    /** Compares the first level's weights of two elements, as far as both go. */
+    int compareFirstWeights(int left, int right) {
+        long a = weight(left, 0);
+        long b = weight(right, 0);
+        int length = Math.min(unsigned(weights, a), unsigned(weights, b));
+        int found = 0;
+        for (int i = 1; i <= length && found == 0; i++) {
+            found = unsigned(weights, a + i) - unsigned(weights, b + i);
+        }
+        return found;
+    }
+
+    int firstWeightLength(int element) {
+        return unsigned(weights, weight(element, 0));
     }
 
     /**

@@ -19,8 +19,12 @@ public final class Repertoire {
 
     private final BitSet characters;
 
+    /** Most text has only lesser characters, which need no looking up. */
+    private final int firstGap;
+
     private Repertoire(BitSet characters) {
         this.characters = characters;
+        this.firstGap = Math.min(characters.nextClearBit(1), Character.MIN_SURROGATE);
     }
 
     /** Reads what {@link #toString} wrote: ranges in hexadecimal. */
@@ -50,7 +54,11 @@ public final class Repertoire {
 
     /** The first character of the text that is not in this set, or -1. */
     int stranger(String text) {
-        for (int at = 0; at < text.length(); ) {
+        int at = 0;
+        while (at < text.length() && text.charAt(at) < firstGap && text.charAt(at) > 0) {
+            at++;
+        }
+        while (at < text.length()) {
             int c = text.codePointAt(at);
             if (!characters.get(c)) {
                 return c;

@@ -29,7 +29,9 @@ final class SystemIcuOrder implements Order {
     private static final MethodHandle OPEN = handle(FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS));
     private static final MethodHandle VERSION = handle(FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
     private static final MethodHandle CLOSE = handle(FunctionDescriptor.ofVoid(ADDRESS));
-    private static final MethodHandle SORT_KEY = handle(
+
+    /** For both ucol_getSortKey and ucol_strcoll. */
+    private static final MethodHandle WITH_TWO_ARRAYS = handle(
             FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS, JAVA_INT),
             Linker.Option.critical(true));
 
@@ -54,12 +56,14 @@ final class SystemIcuOrder implements Order {
     }
 
     private final MemorySegment sortKey;
+    private final MemorySegment strcoll;
 
     /** Threads may share it. It is never closed. */
     private final MemorySegment collator;
 
-    private SystemIcuOrder(MemorySegment sortKey, MemorySegment collator) {
-        this.sortKey = sortKey;
+    private SystemIcuOrder(Library library, MemorySegment collator) {
+        this.sortKey = library.function("ucol_getSortKey");
+        this.strcoll = library.function("ucol_strcoll");
         this.collator = collator;
     }
 
@@ -83,7 +87,7 @@ final class SystemIcuOrder implements Order {
                     .map(i -> Byte.toUnsignedInt(fields.get(JAVA_BYTE, i)))
                     .toArray();
             if (VersionInfo.getInstance(own[0], own[1], own[2], own[3]).equals(VersionInfo.getInstance(version))) {
-                return Optional.of(new SystemIcuOrder(library.function("ucol_getSortKey"), collator));
+                return Optional.of(new SystemIcuOrder(library, collator));
             }
             CLOSE.invokeExact(library.function("ucol_close"), collator);
             return Optional.empty();
@@ -98,8 +102,8 @@ final class SystemIcuOrder implements Order {
         try {
             for (int room = 16 + 4 * text.length(); ; ) {
                 byte[] key = new byte[room];
-                int size = (int)
-                        SORT_KEY.invokeExact(sortKey, collator, chars, text.length(), MemorySegment.ofArray(key), room);
+                int size = (int) WITH_TWO_ARRAYS.invokeExact(
+                        sortKey, collator, chars, text.length(), MemorySegment.ofArray(key), room);
                 if (size == 0) {
                     throw new IllegalStateException("ICU gave no key");
                 } else if (size <= room) {
@@ -109,6 +113,21 @@ final class SystemIcuOrder implements Order {
             }
         } catch (Throwable t) {
             throw new IllegalStateException("Could not call ucol_getSortKey", t);
+        }
+    }
+
+    @Override
+    public int compare(String left, String right) {
+        try {
+            return (int) WITH_TWO_ARRAYS.invokeExact(
+                    strcoll,
+                    collator,
+                    MemorySegment.ofArray(left.toCharArray()),
+                    left.length(),
+                    MemorySegment.ofArray(right.toCharArray()),
+                    right.length());
+        } catch (Throwable t) {
+            throw new IllegalStateException("Could not call ucol_strcoll", t);
         }
     }
 

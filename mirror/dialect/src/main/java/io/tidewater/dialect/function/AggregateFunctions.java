@@ -4,10 +4,12 @@ import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.NumericSums;
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PrintedType;
 import java.util.Collections;
@@ -76,8 +78,11 @@ final class AggregateFunctions {
         table.scalar("#sum_of_limbs(text[], int8, int8) numeric")
                 .java((List<String> limbs, Long scale, Long specials) -> NumericSums.join(limbs, scale, specials));
         table.scalar("#whole_months(interval) int8").sql("(year($0) * 12 + month($0))");
-        table.scalar("#interval_of(int4, int4, int8) interval")
-                .sql("(to_months($0) + to_days($1) + to_microseconds($2))");
+        table.scalar("#interval_of(numeric, numeric, numeric) interval")
+                .sql("""
+                        CASE WHEN $0 IS NULL OR xor(xor(TRY_CAST($0 AS INTEGER), TRY_CAST($1 AS INTEGER)), TRY_CAST($2 AS BIGINT)) IS NOT NULL \
+                        THEN to_months(TRY_CAST($0 AS INTEGER)) + to_days(TRY_CAST($1 AS INTEGER)) + to_microseconds(TRY_CAST($2 AS BIGINT)) \
+                        ELSE %s END""".formatted(EngineErrors.raise(ValueRange.outOfRange(SqlType.INTERVAL, null))));
     }
 
     /** The same call without ORDER BY, which cannot change its result. */
@@ -139,11 +144,8 @@ final class AggregateFunctions {
         Expr months = site.call("#whole_months", site.at(0));
         Expr days = site.call("#day", site.at(0));
         Expr micros = site.inline("\"#span\"($1) - ($2 * 30 + $3) * 86400000000", site.at(0), months, days);
-        return site.call(
-                "#interval_of",
-                total(site, months, SqlType.INT4),
-                total(site, days, SqlType.INT4),
-                total(site, micros, SqlType.INT8));
+        SqlType wide = SqlType.numeric(SqlType.MAX_FIXED_DIGITS, 0);
+        return site.call("#interval_of", total(site, months, wide), total(site, days, wide), total(site, micros, wide));
     }
 
     private static Expr extreme(Site site, String name) {

@@ -3,6 +3,7 @@ package io.tidewater.dialect.function;
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
@@ -51,7 +52,7 @@ final class CastFunctions {
                 .fast("to_microseconds($0)")
                 .java((Long micros) -> new Interval(0, 0, micros));
         table.scalar("#interval_to_time(interval) time")
-                .java((Interval span) -> Math.floorMod(span.micros(), Timestamps.DAY));
+                .java((Interval span) -> Math.floorMod(Intervals.clearOfLimits(span.micros()), Timestamps.DAY));
         table.scalar("#json_to_jsonb(json)").as("$1::text::jsonb");
         table.scalar("#jsonb_to_json(jsonb)").by(site -> Core.relabel(site.at(0), SqlType.JSON));
         table.scalar("#json_scalar(jsonb, text) text")

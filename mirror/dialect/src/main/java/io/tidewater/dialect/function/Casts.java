@@ -18,10 +18,6 @@ public final class Casts {
     /** Up to here a decimal's digits and its power of ten are both exact as doubles, and so is their quotient. */
     private static final int DOUBLE_DIGITS = 15;
 
-    /** The engine would drop a bare cast from a comparison, and so miss a value that is out of range. */
-    private static final Operation NARROW =
-            Operation.sql("narrow", "add(CAST($0 AS $T), CAST(0 AS $T))").computedBy(a -> a.get(0));
-
     private static final Operation MIDNIGHT = Operation.sql("midnight", unseen("CAST($0 AS TIMESTAMP)"))
             .computedBy(a -> a.get(0))
             .drifting(Drift.NONE);
@@ -151,9 +147,6 @@ public final class Casts {
             if (to.is(Kind.NUMERIC)) {
                 return Call.of(
                         Core.WIDEN, SqlType.numeric(source == Kind.INT2 ? 5 : source == Kind.INT4 ? 10 : 19, 0), value);
-            }
-            if (to.kind().isInteger() && to.kind().compareTo(source) < 0 && !Core.returnsSet(value)) {
-                return Call.of(NARROW, to, value);
             }
             return Call.of(
                     to.kind().isInteger() && to.kind().compareTo(source) > 0 ? Core.WIDEN : Core.CONVERT, to, value);

@@ -2,6 +2,7 @@ package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.collation.Leaders;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -15,10 +16,12 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** What depends on a collation. A scan sees only the calls around a column, and so never prunes by such an order. */
-final class CollatedFunctions {
+public final class CollatedFunctions {
     /** PostgreSQL 15 refuses these under a nondeterministic collation, and later releases search by comparing. */
     private static final Set<String> SEARCHES =
             Set.of("~~", "~~*", "strpos", "position", "replace", "split_part", "starts_with", "^@", "string_to_array");
@@ -34,6 +37,9 @@ final class CollatedFunctions {
 
     static void define(FunctionTable table) {
         table.scalar("#sort_key(text, text) text").java((String text, String collation) -> key(text, collation));
+        table.scalar("#compare_texts(text, text, text) int8")
+                .java((String left, String right, String collation) ->
+                        find(collation).compare(left, right));
         table.scalar("#jsonb_order(jsonb, text) text")
                 .java((String json, String collation) -> JsonValue.parse(json).orderKey(text -> key(text, collation)));
         table.scalar("#lower(text, text) text")
@@ -71,6 +77,30 @@ final class CollatedFunctions {
         return (ordered ? collation.ordersByBytes() : collation.isDeterministic())
                 ? text
                 : functions.call("#sort_key", text, named(collation));
+    }
+
+    /** A comparison with one value, which unlike a key can stop at the first letter that differs. Empty where bytes decide. */
+    static Optional<Expr> compareDirectly(Functions functions, Comparison comparison, Expr left, Expr right) {
+        if (!comparison.needsOrder()
+                || left.isKnownEarly() == right.isKnownEarly()
+                || !Comparisons.comparedAs(comparison.symbol(), left.type(), right.type())
+                        .kind()
+                        .isString()) {
+            return Optional.empty();
+        }
+        SqlType type = Comparisons.comparedAs(comparison.symbol(), left.type(), right.type());
+        UnaryOperator<Expr> text =
+                value -> Casts.explicit(functions, Casts.explicit(functions, value, type), SqlType.TEXT);
+        return Optional.of(collation(functions, Derivation.of(List.of(left, right))))
+                .filter(collation -> !collation.ordersByBytes())
+                .map(collation -> comparison.apply(
+                        functions.call("#compare_texts", text.apply(left), text.apply(right), named(collation)),
+                        new Expr.Constant(0L, SqlType.INT8)));
+    }
+
+    public static String leadingKey(String text, String collation, Leaders leaders) {
+        String last = leaders.ruleOut(text, find(collation));
+        return last == null ? key(text, collation) : last;
     }
 
     /** The strings in a jsonb always have the database's collation. */

@@ -78,6 +78,10 @@ public final class Comparisons {
     }
 
     public static Expr compare(Functions functions, Comparison comparison, Expr left, Expr right) {
+        Optional<Expr> direct = CollatedFunctions.compareDirectly(functions, comparison, left, right);
+        if (direct.isPresent()) {
+            return direct.get();
+        }
         List<Expr> keys = keys(functions, comparison, left, right);
         Expr holds = comparison.apply(keys.getFirst(), keys.getLast());
         return comparison.needsOrder() && keys.getFirst().type().is(Kind.ARRAY)

@@ -7,7 +7,6 @@ import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.SqlType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -30,10 +29,6 @@ public final class Decimals {
     private static final int HOPEFUL_SCALE = 12;
 
     private static final int MAX_REPEATED_SIZE = 40;
-
-    /** The engine would drop a bare cast from a comparison, and so miss a value that is out of range. */
-    private static final Operation NARROW =
-            Operation.sql("narrow_decimal", Casts.unseen("CAST($0 AS $T)")).computedBy(a -> a.get(0));
 
     private Decimals() {}
 
@@ -101,7 +96,7 @@ public final class Decimals {
         if (type.scale() < value.type().scale()) {
             return narrowly(value, each -> Call.of(Core.CONVERT, type, each));
         }
-        return value.type().equals(type) ? value : Call.of(wider ? Core.WIDEN : NARROW, type, value);
+        return value.type().equals(type) ? value : Call.of(wider ? Core.WIDEN : Core.CONVERT, type, value);
     }
 
     /**

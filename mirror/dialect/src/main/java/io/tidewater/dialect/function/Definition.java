@@ -80,6 +80,12 @@ final class Definition {
         implement(operation -> operation.with(traits));
     }
 
+    /** The engine never calls this body. It is for what Java computes by itself, such as a shape's rows. */
+    <A, B> void sql(String sql, Of2<A, B> body) {
+        template = sql;
+        implement(operation -> operation.computedBy(a -> body.apply(typed(a.value(0)), typed(a.value(1)))));
+    }
+
     <A> void java(Of1<A> body) {
         javaOfAll(a -> body.apply(typed(a.value(0))));
     }

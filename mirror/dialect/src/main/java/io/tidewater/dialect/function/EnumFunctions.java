@@ -19,7 +19,8 @@ final class EnumFunctions {
                 .java((List<String> labels, String label) -> labels.contains(label) ? labels.indexOf(label) + 1 : null);
         table.scalar("#label(text, text[], text) text")
                 .java((String text, List<String> labels, String type) -> ValueText.label(text, labels, type));
-        table.scalar("enum_range(any)").by(site -> all(site.at(0).type()));
+        table.scalar("enum_range(any)")
+                .by(site -> Core.after(site.at(0), all(site.at(0).type())));
         table.scalar("enum_range(E, E)")
                 .by(site -> site.inline(
                         "$1[coalesce(array_position($1, $2), 1) : coalesce(array_position($1, $3), cardinality($1))]",

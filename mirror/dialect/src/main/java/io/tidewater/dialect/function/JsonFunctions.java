@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions and operators that look into json and jsonb. */
 final class JsonFunctions {
-    private static final Operation ZIP = Operation.sql("zip", "CAST(list_zip($0, $1) AS $T)");
+    static final Operation ZIP = Operation.sql("zip", "CAST(list_zip($0, $1) AS $T)");
 
     private JsonFunctions() {}
 

@@ -107,13 +107,13 @@ final class NumericFunctions {
         table.scalar("#rescale(numeric, int4) numeric")
                 .java((Number a, Long scale) -> Numerics.round(a, scale, RoundingMode.UNNECESSARY));
         table.scalar("#fit(numeric, int4, int4) numeric")
-                .java((Number a, Long precision, Long scale) -> Double.isNaN(a.doubleValue())
-                        ? a
-                        : Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
+                .java((Number a, Long precision, Long scale) ->
+                        Double.isNaN(a.doubleValue()) ? a : Numerics.fixed(a, precision.intValue(), scale.intValue()));
         table.scalar("#fit_decimal(numeric, int4, int4) numeric")
                 .java((Number a, Long precision, Long scale) ->
-                        Numerics.fixed(Numerics.finite(a), precision.intValue(), scale.intValue()));
-        table.scalar("#floor_divide(int8, int8) int8").sql("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))");
+                        Numerics.fixed(a, precision.intValue(), scale.intValue()));
+        table.scalar("#floor_divide(int8, int8) int8")
+                .sql("($0 // $1 - CAST($0 % $1 < 0 AS BIGINT))", (Long a, Long b) -> Math.floorDiv(a, b));
         table.scalar("#numeric_key(numeric) text").java((Number a) -> Numerics.key(a));
         table.scalar("#bound(numeric, int4, int4, text) numeric")
                 .java((Number a, Long precision, Long scale, String mode) ->

@@ -34,14 +34,15 @@ final class PatternFunctions {
                     .over(SUBJECTS)
                     .by(site -> Core.not(site.call(operator, site.at(0), site.at(1))));
         }
-        table.scalar("#like(text, text) bool").sql("($0 LIKE $1)");
-        table.scalar("#like_escaped(text, text) bool").sql("($0 LIKE $1 ESCAPE '\\')");
+        table.scalar("#like(text, text) bool").sql("($0 LIKE $1)", LikePatterns::matches);
+        table.scalar("#like_escaped(text, text) bool").sql("($0 LIKE $1 ESCAPE '\\')", LikePatterns::matches);
         table.scalar("#complete_pattern(text) text").java((String pattern) -> LikePatterns.complete(pattern));
         table.scalar("#like_prefix(text) text").java((String pattern) -> LikePatterns.prefix(pattern));
         table.scalar("like_escape(text, text) text")
                 .java((String pattern, String escape) -> LikePatterns.withBackslash(pattern, escape));
         table.scalar("similar_to_escape(text, text) text")
                 .java((String pattern, String escape) -> LikePatterns.similarToRegex(pattern, escape));
+        table.scalar("similar_to_escape(text)").as("similar_to_escape($1, '\\')");
         regularExpressions(table);
     }
 

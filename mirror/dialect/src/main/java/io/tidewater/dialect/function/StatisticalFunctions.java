@@ -34,11 +34,13 @@ final class StatisticalFunctions {
         table.scalar("#interpolate(float8, float8, float8) float8")
                 .java((Double low, Double high, Double share) -> low + share * (high - low));
         table.scalar("#interpolate(interval, interval, float8)").as("$1 + ($2 - $1) * $3");
-        table.orderedSet("percentile_cont(float8, T)").over("float8 interval").by(site -> continuous(site, site.at(0)));
+        table.orderedSet("percentile_cont(float8, T)")
+                .over("float8 interval")
+                .by(site -> forOne(site, continuous(site, site.at(0))));
         table.orderedSet("percentile_cont(float8[], T)")
                 .over("float8 interval")
                 .by(site -> forEach(site, fraction -> continuous(site, fraction)));
-        table.orderedSet("percentile_disc(float8, any)").by(site -> discrete(site, site.at(0)));
+        table.orderedSet("percentile_disc(float8, any)").by(site -> forOne(site, discrete(site, site.at(0))));
         table.orderedSet("percentile_disc(float8[], any)")
                 .by(site -> forEach(site, fraction -> discrete(site, fraction)));
         table.orderedSet("mode(any)").by(site -> {
@@ -87,6 +89,11 @@ final class StatisticalFunctions {
     private static Expr size(Site site) {
         return site.under(site.clauses().plain())
                 .gather("count", site.arguments().getLast());
+    }
+
+    /** Under a null fraction PostgreSQL still computes the values, and fails on a bad one. */
+    private static Expr forOne(Site site, Expr percentile) {
+        return site.at(0).isNull() ? Core.after(size(site), percentile) : percentile;
     }
 
     private static Expr forEach(Site site, UnaryOperator<Expr> percentile) {

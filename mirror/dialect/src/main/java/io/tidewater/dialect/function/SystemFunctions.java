@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.CatalogIds;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -17,30 +19,10 @@ import io.tidewater.pgwire.sql.Lexer;
 import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** What tools use to read the catalog, and the functions that belong to no family. */
 final class SystemFunctions {
-    /** The catalogs that tools name to tell kinds of object apart, often where the engine allows no subquery. */
-    private static final Map<String, Long> FIXED_IDS = Map.of(
-            "pg_type",
-            1247L,
-            "pg_attribute",
-            1249L,
-            "pg_proc",
-            1255L,
-            "pg_class",
-            1259L,
-            "pg_database",
-            1262L,
-            "pg_constraint",
-            2606L,
-            "pg_namespace",
-            2615L,
-            "pg_extension",
-            3079L);
-
     private SystemFunctions() {}
 
     static void define(FunctionTable table) {
@@ -61,7 +43,8 @@ final class SystemFunctions {
                         site.call("num_nulls", site.arguments().toArray(Expr[]::new))));
         table.scalar("gen_random_uuid() uuid").sql("gen_random_uuid()", Operation.Trait.VOLATILE);
         table.scalar("pg_typeof(any)")
-                .by(site -> new Expr.Constant((long) site.at(0).type().oid(), SqlType.of(Kind.REGTYPE)));
+                .by(site -> Core.after(
+                        site.at(0), new Expr.Constant((long) site.at(0).type().oid(), SqlType.of(Kind.REGTYPE))));
         table.scalar("format_type(oid, int4)").as("""
         CASE WHEN $1 IS NOT NULL THEN coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text, '???') END""");
         table.scalar("#type_name(oid, int4) text")
@@ -80,7 +63,18 @@ final class SystemFunctions {
             return bytes;
         });
         table.scalar("pg_size_pretty(int8) text").java((Long bytes) -> Texts.prettySize(bytes));
+        table.scalar("pg_options_to_table(text[])").by(SystemFunctions::options);
         objectIds(table);
+    }
+
+    private static Expr options(Site site) {
+        SqlType pair = SqlType.record(List.of(
+                new SqlType.Field("option_name", SqlType.TEXT), new SqlType.Field("option_value", SqlType.TEXT)));
+        return Core.unnest(Call.of(
+                JsonFunctions.ZIP,
+                pair.array(),
+                Expr.Each.of(site.at(0), option -> site.inline("split_part($1, '=', 1)", option)),
+                Expr.Each.of(site.at(0), option -> site.inline("substr($1, nullif(strpos($1, '='), 0) + 1)", option))));
     }
 
     private static void objectIds(FunctionTable table) {
@@ -94,11 +88,11 @@ final class SystemFunctions {
         table.scalar("#fixed_id(text) oid")
                 .java((String name) -> name.matches("\\d{1,10}")
                         ? Long.valueOf(name)
-                        : FIXED_IDS.get(name.replaceFirst("^pg_catalog\\.", "")));
+                        : CatalogIds.BY_NAME.get(name.replaceFirst("^pg_catalog\\.", "")));
         table.scalar("to_regclass(text)").as("""
                 (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                  WHERE c.relname = "#name_part"($1, 1)
-                   AND (n.nspname = "#name_part"($1, 2) OR "#name_part"($1, 2) IS NULL AND n.nspname IN ('pg_catalog', 'public'))
+                   AND (n.nspname = "#name_part"($1, 2) OR "#name_part"($1, 2) IS NULL AND pg_table_is_visible(c.oid))
                  ORDER BY n.nspname LIMIT 1)::regclass""");
         table.scalar("#read_regclass(text)").by(site -> {
             Expr fixed = site.call("#fixed_id", site.at(0));
@@ -107,7 +101,7 @@ final class SystemFunctions {
             ELSE "#fail"('42P01', 'relation "' || $1 || '" does not exist')::oid END""", site.at(0), fixed);
         });
         table.scalar("#print_regclass(regclass)").as("""
-                coalesce((SELECT CASE WHEN n.nspname IN ('pg_catalog', 'public') THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname)
+                coalesce((SELECT CASE WHEN pg_table_is_visible(c.oid) THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname)
                   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1::oid),
                   CASE WHEN $1::oid = 0 THEN '-' ELSE $1::oid::text END)""");
         table.scalar("#read_regnamespace(text)").as("""

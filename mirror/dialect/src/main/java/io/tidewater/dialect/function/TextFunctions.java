@@ -111,9 +111,10 @@ final class TextFunctions {
         table.scalar("rtrim(text) text")
                 .fast("rtrim($0, ' ')")
                 .java((String s) -> CharMatcher.is(' ').trimTrailingFrom(s));
-        table.scalar("btrim(text, text) text").sql("trim($0, $1)");
-        table.scalar("ltrim(text, text) text").sql("ltrim($0, $1)");
-        table.scalar("rtrim(text, text) text").sql("rtrim($0, $1)");
+        table.scalar("btrim(text, text) text")
+                .sql("trim($0, $1)", (String text, String set) -> Texts.trimEnd(Texts.trimStart(text, set), set));
+        table.scalar("ltrim(text, text) text").sql("ltrim($0, $1)", Texts::trimStart);
+        table.scalar("rtrim(text, text) text").sql("rtrim($0, $1)", Texts::trimEnd);
     }
 
     private static void bytes(FunctionTable table) {

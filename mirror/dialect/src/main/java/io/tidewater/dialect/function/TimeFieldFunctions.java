@@ -6,6 +6,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.TimeField;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgwire.PgException;
@@ -37,7 +38,9 @@ final class TimeFieldFunctions {
             TimeField.DAY, "day($0)",
             TimeField.MONTH, "month($0)",
             TimeField.YEAR, "year($0)",
-            TimeField.EPOCH, "add(epoch_us($0), year($0) * %d)".formatted(Timestamps.DAY * 21 / 4));
+            TimeField.EPOCH,
+                    "CASE WHEN abs(epoch_us($0) + year($0) * %1$de0) > 9.2e18 THEN %2$s ELSE add(epoch_us($0), year($0) * %1$d) END"
+                            .formatted(Timestamps.DAY * 21 / 4, EngineErrors.raise(Intervals.tooLong())));
 
     private TimeFieldFunctions() {}
 

@@ -55,7 +55,7 @@ final class TimeFunctions {
                 .java((Long hour, Long minute, Double second) -> Timestamps.ofTime(hour, minute, second));
         String fields = "(int4, int4, int4, int4, int4, float8";
         table.scalar("make_timestamp" + fields + ") timestamp")
-                .javaOfAll(a -> Math.addExact(
+                .javaOfAll(a -> Timestamps.later(
                         Timestamps.ofDate((Long) a.value(0), (Long) a.value(1), (Long) a.value(2)),
                         Timestamps.ofTime((Long) a.value(3), (Long) a.value(4), (Double) a.value(5))));
         table.scalar("make_timestamptz" + fields + ")").as("make_timestamp($1, $2, $3, $4, $5, $6)::timestamptz");

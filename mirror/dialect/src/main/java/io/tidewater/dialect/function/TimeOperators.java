@@ -59,7 +59,7 @@ final class TimeOperators {
         table.scalar("#plus(timestamptz, interval, text) timestamptz")
                 .java((Long at, Interval span, String zone) -> Timestamps.plus(at, span, zone));
         table.scalar("+(time, interval) time")
-                .java((Long time, Interval span) -> Math.floorMod(time + span.micros() % DAY, DAY));
+                .java((Long time, Interval span) -> Math.floorMod(time + Intervals.clearOfLimits(span.micros()), DAY));
         table.scalar("+(interval, T)").over(MOMENTS).as("$2 + $1");
         table.scalar("-(T, interval)").over(MOMENTS).as("$1 + - $2");
         table.scalar("-(T, T) interval")

@@ -68,7 +68,7 @@ public final class Core {
 
     /** The engine's cast, where that gives PostgreSQL's value or fails. */
     public static final Operation CONVERT =
-            Operation.sql("convert", "CAST($0 AS $T)").computedBy(a -> a.get(0));
+            Operation.of("convert", Core::writeCast).computedBy(a -> a.get(0));
 
     /** The engine's cast, where that cannot change the value. */
     public static final Operation WIDEN = CONVERT.drifting(Drift.NONE);
@@ -118,6 +118,13 @@ public final class Core {
     /** The result, or null where {@code value} is null. */
     public static Expr ifPresent(Expr value, Expr result) {
         return when(not(isNull(value)), result, Expr.nothing(result.type()));
+    }
+
+    /** A result that only the type of {@code value} decides. That may still fail, aggregate the query or multiply its rows. */
+    public static Expr after(Expr value, Expr result) {
+        return value instanceof Expr.Constant || value instanceof Expr.Parameter
+                ? result
+                : when(isNull(value), result, result);
     }
 
     public static Expr relabel(Expr value, SqlType type) {
@@ -194,6 +201,29 @@ public final class Core {
             }
         }
         return result;
+    }
+
+    /** The engine would drop a bare cast from a comparison, and so miss a value that is out of range. */
+    private static String writeCast(Call call, IntFunction<String> argument) {
+        String cast = "CAST(" + argument.apply(0) + " AS " + call.type().engineName() + ")";
+        SqlType from = call.argument(0).type();
+        boolean mayOverflow = wholeDigits(call.type()) > -1
+                && (wholeDigits(from) > wholeDigits(call.type())
+                        || (wholeDigits(from) == wholeDigits(call.type())
+                                && from.isFixed()
+                                && (!call.type().isFixed()
+                                        || from.scale() > call.type().scale())));
+        return mayOverflow ? "greatest(" + cast + ")" : cast;
+    }
+
+    /** How many digits an integer or a decimal may have before its point; -1 for other types. */
+    private static int wholeDigits(SqlType type) {
+        return switch (type.kind()) {
+            case INT2 -> 5;
+            case INT4 -> 10;
+            case INT8 -> 19;
+            default -> type.isFixed() ? type.precision() - type.scale() : -1;
+        };
     }
 
     private static String writeCase(Call call, IntFunction<String> argument) {

@@ -66,6 +66,16 @@ public final class Evaluator {
         }
     }
 
+    /** Whether it is a constant that cannot be computed. That is an error only for a row that comes to it. */
+    public static boolean alwaysFails(Expr expression) {
+        try {
+            var _ = constant(expression);
+            return false;
+        } catch (PgException _) {
+            return true;
+        }
+    }
+
     /** The expression's value or its error, if that is constant. */
     public static Expr constant(Expr expression) {
         if (expression instanceof Expr.Constant

@@ -27,6 +27,14 @@ sealed interface Condition {
 
     record Prefixed(Slot slot, Expr prefix) implements Condition {}
 
+    default long size() {
+        return switch (this) {
+            case All all -> all.terms.stream().mapToLong(Condition::size).sum();
+            case Any any -> any.terms.stream().mapToLong(Condition::size).sum();
+            case Given _, Missing _, Compared _, Among _, Prefixed _ -> 1;
+        };
+    }
+
     /** Whether it can hold of a row of nulls without holding of all rows. An outer join makes such rows. */
     default boolean acceptsNulls() {
         return switch (this) {

@@ -27,7 +27,8 @@ final class ConditionReader {
                 return Optional.of(new Origin(slot, Drift.NONE));
             }
             Drift drift = expression instanceof Call call ? call.operation().drift() : null;
-            if (drift != null) {
+            // Another argument that comes from the row may fail, and pruning would hide that.
+            if (drift != null && expression.children().stream().skip(1).allMatch(Expr::isKnownEarly)) {
                 return of(expression.children().getFirst())
                         .map(inner -> new Origin(inner.slot, inner.drift.plus(drift)));
             }

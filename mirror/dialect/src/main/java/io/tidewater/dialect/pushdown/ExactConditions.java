@@ -1,10 +1,11 @@
 package io.tidewater.dialect.pushdown;
 
-import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -14,18 +15,17 @@ import java.util.stream.Stream;
 public final class ExactConditions {
     private record Taken(Plan.Scan scan, Condition condition) {}
 
-    private final Catalog catalog;
+    private final Predicate<Relation.Table> appliesFilters;
     private final List<Taken> taken = new ArrayList<>();
 
-    public ExactConditions(Catalog catalog) {
-        this.catalog = catalog;
+    public ExactConditions(Predicate<Relation.Table> appliesFilters) {
+        this.appliesFilters = appliesFilters;
     }
 
     /** Takes what it can of a WHERE clause, and returns the rest. */
     public List<Expr> takeFrom(Plan from, List<Expr> where) {
-        List<Plan.Scan> scans = unpadded(from)
-                .filter(scan -> catalog.appliesFilters(scan.table()))
-                .toList();
+        List<Plan.Scan> scans =
+                unpadded(from).filter(scan -> appliesFilters.test(scan.table())).toList();
         List<Expr> rest = new ArrayList<>(where);
         for (Plan.Scan scan : scans) {
             rest.removeIf(conjunct -> take(scan, conjunct));

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,11 +27,15 @@ public final class Pushdown {
     /** A condition on one slot, by which that slot is prunable. */
     private record Fact(Slot slot, Condition condition) {}
 
+    private static final int MAX_UNITED_TERMS = 256;
+
     private final List<Plan.Scan> scans;
     private final Map<Slot, Integer> scanOf = new HashMap<>();
     private final List<ScanHints> hints = new ArrayList<>();
     private final List<Fact> facts = new ArrayList<>();
     private final Flow flow = new Flow();
+
+    private final Map<CommonTable, Set<Plan.Reference>> references = new HashMap<>();
 
     /** Selects whose slots other rows fill too. */
     private final Set<Plan> arms = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -47,6 +52,7 @@ public final class Pushdown {
     public static List<ScanHints> of(Plan plan, List<Plan.Scan> scans) {
         var pushdown = new Pushdown(scans);
         plan.walk(pushdown::visit);
+        plan.commonTables().reversed().forEach(pushdown::unite);
         pushdown.spread();
         return List.copyOf(pushdown.hints);
     }
@@ -109,6 +115,12 @@ public final class Pushdown {
         if (item instanceof Plan.Join join) {
             restrictScans(conjuncts, join.left(), padded || join.keepsRight());
             restrictScans(conjuncts, join.right(), padded || join.keepsLeft());
+        } else if (item instanceof Plan.Select select
+                && select.from() instanceof Plan.Scan scan
+                && select.slots().containsAll(scan.slots())
+                && !scan.slots().isEmpty()) {
+            // It only adds computed columns or a condition to the scan's own slots.
+            restrictScans(conjuncts, scan, padded);
         } else if (item instanceof Plan.Scan scan && scans.contains(scan)) {
             var reader = new ConditionReader(scan.slots());
             conjuncts.stream()
@@ -180,10 +192,40 @@ public final class Pushdown {
 
     private void refer(Plan.Reference reference) {
         CommonTable table = reference.table();
+        references.computeIfAbsent(table, _ -> new LinkedHashSet<>()).add(reference);
         for (int i = 0; i < reference.slots().size() && !table.isRecursive(); i++) {
             flow.feeds(table.plan().slots().get(i), reference.slots().get(i));
             if (table.references() == 1) {
                 flow.passesDown(reference.slots().get(i), table.plan().slots().get(i));
+            }
+        }
+    }
+
+    /** A table that is read several times needs only the rows that at least one reader does. Its readers' tables come first. */
+    private void unite(CommonTable table) {
+        Set<Plan.Reference> readers = references.getOrDefault(table, Set.of());
+        if (table.isRecursive() || readers.size() < 2 || readers.size() != table.references()) {
+            return;
+        }
+        Map<Slot, List<Condition>> known = new HashMap<>();
+        for (Fact fact : facts) {
+            flow.prunable(fact.slot, true)
+                    .forEach(slot ->
+                            known.computeIfAbsent(slot, _ -> new ArrayList<>()).add(fact.condition));
+        }
+        List<Slot> columns = table.plan().slots();
+        for (int i = 0; i < columns.size(); i++) {
+            int column = i;
+            List<Slot> read =
+                    readers.stream().map(reader -> reader.slots().get(column)).toList();
+            if (known.keySet().containsAll(read)) {
+                List<Condition> needs = read.stream()
+                        .<Condition>map(slot -> new Condition.All(known.getOrDefault(slot, List.of())))
+                        .toList();
+                // Along a chain of such tables, a condition would double at every link.
+                if (needs.stream().mapToLong(Condition::size).sum() <= MAX_UNITED_TERMS) {
+                    facts.add(new Fact(columns.get(i), new Condition.Any(needs)));
+                }
             }
         }
     }

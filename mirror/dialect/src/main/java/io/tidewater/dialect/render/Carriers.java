@@ -2,6 +2,9 @@ package io.tidewater.dialect.render;
 
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.JavaFunction.Carrier;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
@@ -14,7 +17,15 @@ import java.util.stream.Collectors;
 
 /** How values cross between the engine and Java: as the arguments and results of functions, and as parameters. */
 public final class Carriers {
+    private static final Operation UNLOAD =
+            Operation.of("unload", (call, argument) -> unload(argument.apply(0), call.type()));
+
     private Carriers() {}
+
+    /** The value of this type that a carrier stands for. */
+    public static Expr unloaded(Expr carrier, SqlType type) {
+        return Call.of(UNLOAD, type, carrier);
+    }
 
     public static Carrier of(SqlType type) {
         Kind kind = type.kind();
@@ -101,8 +112,10 @@ public final class Carriers {
     /** The carrier of a Java value. */
     public static Object write(Object value, SqlType type) {
         return switch (value) {
+            // The engine reads a number before its sign, so the least one must come in parts.
             case Interval(int months, int days, long micros) ->
-                months + " months " + days + " days " + micros + " microseconds";
+                months + " months " + days + " days "
+                        + (micros == Long.MIN_VALUE ? "-1 microseconds " + (micros + 1) : micros) + " microseconds";
             case Number number when type.is(Kind.NUMERIC) -> Numerics.print(number);
             case String text when type.is(Kind.BYTEA) -> text.substring(2);
             case List<?> texts ->

@@ -1,11 +1,11 @@
 package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.JavaFunction.Carrier;
-import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Operation.Trait;
@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +37,9 @@ final class ExpressionWriter {
 
     /** The aggregates that return their first argument's value in one of the rows. */
     private static final Set<String> PICKING = Set.of("any_value", "arg_min", "arg_max");
+
+    private static final String SORT_KEY =
+            "CASE WHEN %1$s IS NOT NULL THEN create_sort_key(%1$s, 'ASC NULLS LAST') END";
 
     private static final String SECOND_ROW = EngineErrors.raise(new PgException(
             SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression"));
@@ -83,7 +85,8 @@ final class ExpressionWriter {
             case Expr.Each each ->
                 "list_transform(" + write(each.array()) + ", lambda e: " + withoutSubqueries(() -> write(each.body()))
                         + ")";
-            case Call call -> early ? parameter(call) : isLongList(call) ? hashed(call) : call(call);
+            case Call call ->
+                early && !Evaluator.alwaysFails(call) ? parameter(call) : isLongList(call) ? hashed(call) : call(call);
             case Aggregate aggregate -> aggregate(Frames.safe(aggregate));
             case Expr.Subquery subquery -> subquery(subquery);
         };
@@ -186,6 +189,9 @@ final class ExpressionWriter {
 
     private String call(Call call) {
         Operation operation = call.operation();
+        if (isAlwaysNull(call)) {
+            return literal(null, call.type());
+        }
         sawVolatile |= operation.isVolatile();
         Operation.Syntax syntax = operation.syntax();
         List<Expr> repeated =
@@ -201,9 +207,36 @@ final class ExpressionWriter {
         int conditional = operation.has(Trait.CONDITIONAL) ? 1 : 0;
         conditionalDepth += conditional;
         Map<Integer, String> written = new HashMap<>();
-        String sql = syntax.write(call, i -> written.computeIfAbsent(i, _ -> write(call.argument(i))));
+        Function<Expr, String> operand = mayJoinByArrays(call) ? value -> flat(value, write(value)) : this::write;
+        String sql = syntax.write(call, i -> written.computeIfAbsent(i, _ -> operand.apply(call.argument(i))));
         conditionalDepth -= conditional;
         return sql;
+    }
+
+    /** The engine's hash join loses rows if an array is a later key, an earlier one is constant, and some key is null. */
+    private static boolean mayJoinByArrays(Call call) {
+        boolean equality = call.isCallOf(Core.IS_DISTINCT)
+                || call.isCallOf(Core.IN)
+                || Comparison.of(call).filter(found -> !found.needsOrder()).isPresent();
+        return equality
+                && call.argument(0).type().holds(Kind.ARRAY::equals)
+                && call.children().stream().filter(each -> !each.isKnownEarly()).count() > 1;
+    }
+
+    /** Bytes that compare as an array or a row does. */
+    private static String flat(Expr value, String sql) {
+        return value.isRepeatable()
+                ? SORT_KEY.formatted(sql)
+                : "list_transform([%s], lambda l: %s)[1]".formatted(sql, SORT_KEY.formatted("l"));
+    }
+
+    /** PostgreSQL then computes none of the other arguments. Outer values stay, or a subquery would run even for no row. */
+    private boolean isAlwaysNull(Call call) {
+        return call.operation().canCompute()
+                && !call.operation().has(Trait.LENIENT)
+                && call.children().stream().anyMatch(Expr::isNull)
+                && !Core.returnsSet(call)
+                && call.slots().stream().noneMatch(plans::isOuter);
     }
 
     private String aggregate(Aggregate aggregate) {
@@ -249,13 +282,22 @@ final class ExpressionWriter {
     }
 
     private String scalar(Expr.Subquery subquery, String query) {
-        UnaryOperator<String> selecting = value -> "(SELECT " + value + " FROM " + query + " AS s(v))";
-        if (conditionalDepth > 0 && !subquery.query().hasAtMostOneRow()) {
-            // The engine runs a subquery ahead of any condition, so a second row must fail only where it is read.
+        boolean runsOnce = !subquery.query().isCorrelated();
+        if ((conditionalDepth > 0 || runsOnce) && !subquery.query().hasAtMostOneRow()) {
+            // The engine runs it ahead of any condition, and even for no rows. A second row must fail only where it is
+            // read.
+            String rows = runsOnce ? "(SELECT * FROM " + query + " LIMIT 2)" : query;
+            String list = Lookalikes.picked(subquery.type().list(), "list(v)", value -> select(value, rows));
             return "list_transform([%s], lambda l: CASE WHEN len(l) > 1 THEN %s ELSE l[1] END)[1]"
-                    .formatted(selecting.apply("list(v)"), SECOND_ROW);
+                    .formatted(list, SECOND_ROW);
         }
-        return Lookalikes.isRebuilt(subquery.type()) ? Lookalikes.picked(subquery.type(), "v", selecting) : query;
+        return Lookalikes.isRebuilt(subquery.type())
+                ? Lookalikes.picked(subquery.type(), "v", value -> select(value, query))
+                : query;
+    }
+
+    private static String select(String value, String rows) {
+        return "(SELECT " + value + " FROM " + rows + " AS s(v))";
     }
 
     /** The engine cannot bind an outer value that is compared with a common table, unless a subquery gives it. */
@@ -266,16 +308,11 @@ final class ExpressionWriter {
         return wrapped ? "(SELECT " + write(operand) + ")" : write(operand);
     }
 
-    /** Unless it hashes them, the engine misjudges arrays and rows here, so it gets their sort keys. */
+    /** The engine misjudges arrays and rows here, so it gets their sort keys. */
     private String any(Expr.Subquery subquery, String query) {
         String test = "(%s " + subquery.comparison().symbol() + " ANY %s)";
-        if (subquery.comparison() == Comparison.EQUAL
-                || subquery.operand().type().members().isEmpty()) {
-            return test.formatted(operand(subquery), query);
-        }
-        var _ = Choices.once(subquery.operand());
-        String key = "CASE WHEN %1$s IS NOT NULL THEN create_sort_key(%1$s, 'ASC NULLS LAST') END";
-        return test.formatted(
-                key.formatted(operand(subquery)), "(SELECT " + key.formatted("v") + " FROM " + query + " AS s(v))");
+        return subquery.operand().type().members().isEmpty()
+                ? test.formatted(operand(subquery), query)
+                : test.formatted(flat(subquery.operand(), operand(subquery)), select(SORT_KEY.formatted("v"), query));
     }
 }

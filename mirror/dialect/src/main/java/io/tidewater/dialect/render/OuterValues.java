@@ -1,8 +1,12 @@
 package io.tidewater.dialect.render;
 
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -12,13 +16,15 @@ import java.util.stream.Stream;
 /**
  * Keeps {@link Lookalikes} apart in correlated subqueries. The engine runs one once for each distinct outer value, so
  * the text of such a value is passed in beside it. A subquery with a volatile function must run for every row, so it
- * gets a random value too.
+ * gets a random value too. Outer values become keys of the subquery's joins, which lose rows on an array, so there an
+ * array is passed in as its text alone.
  */
 final class OuterValues {
     private final Map<Slot, String> spelled = new HashMap<>();
     private final Map<Slot, String> salted = new HashMap<>();
     private Set<Slot> outer = Set.of();
     private boolean isVolatile;
+    private boolean hasJoins;
     private int correlatedDepth;
 
     /** Writes a subquery, or the right side of a join. */
@@ -27,13 +33,26 @@ final class OuterValues {
         boolean wasVolatile = isVolatile;
         outer = plan.outerSlots();
         isVolatile = !outer.isEmpty() && plan.isVolatile();
+        boolean hadJoins = hasJoins;
+        hasJoins = !outer.isEmpty() && (hadJoins || joins(plan));
         int correlated = outer.isEmpty() ? 0 : 1;
         correlatedDepth += correlated;
         String sql = writer.get();
         correlatedDepth -= correlated;
         outer = enclosing;
         isVolatile = wasVolatile;
+        hasJoins = hadJoins;
         return sql;
+    }
+
+    private static boolean joins(Plan plan) {
+        List<Plan> steps = new ArrayList<>();
+        plan.walk(steps::add);
+        return steps.stream()
+                .anyMatch(step -> step instanceof Plan.Join
+                        || step instanceof Plan.Reference
+                        || step.expressions().stream()
+                                .anyMatch(each -> each.contains(Expr.Subquery.class::isInstance)));
     }
 
     boolean isWithinCorrelated() {
@@ -45,11 +64,19 @@ final class OuterValues {
     }
 
     String read(Slot slot, String name) {
-        if (!isOuter(slot) || !(isVolatile || Lookalikes.existIn(slot.type()))) {
+        if (!isOuter(slot)) {
             return name;
         }
+        String value = name;
+        if (hasJoins && slot.type().holds(Kind.ARRAY::equals)) {
+            spelled.put(slot, name);
+            value = Carriers.cast(name + "_text", slot.type().engineName());
+        }
+        if (!isVolatile && !Lookalikes.existIn(slot.type())) {
+            return value;
+        }
         (isVolatile ? salted : spelled).put(slot, name);
-        return "CASE WHEN %1$s_%2$s IS NOT NULL THEN %1$s END".formatted(name, isVolatile ? "salt" : "text");
+        return "CASE WHEN %s_%s IS NOT NULL THEN %s END".formatted(name, isVolatile ? "salt" : "text", value);
     }
 
     /** Adds to an item of a FROM clause the texts that were read of its slots. */

@@ -135,7 +135,9 @@ public final class PlanWriter {
                 .filter(output -> used.containsKey(output.slot()) || Core.returnsSet(output.value()))
                 .toList());
         String distinct = expressions.keys(arrangement.distinctOn());
-        String order = clause(" ORDER BY ", expressions.order(arrangement.order()));
+        String order = clause(
+                " ORDER BY ",
+                expressions.order(outerValues.isWithinCorrelated() ? arrangement.order() : LeadingKeys.of(select)));
         boolean numbered = !distinct.isEmpty()
                 && select.slots().stream()
                         .anyMatch(slot -> Lookalikes.isRebuilt(slot.type()) && used.containsKey(slot));

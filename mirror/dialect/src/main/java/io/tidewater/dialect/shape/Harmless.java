@@ -25,7 +25,7 @@ final class Harmless {
         return value instanceof Call call && keepsValue(call) ? unwrapped(call.argument(0)) : value;
     }
 
-    private static boolean isHarmless(Call call) {
+    static boolean isHarmless(Call call) {
         return keepsValue(call)
                 || (call.isCallOf(Core.CONVERT)
                         && call.type().isFree()

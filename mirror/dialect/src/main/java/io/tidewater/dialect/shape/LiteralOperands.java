@@ -2,6 +2,7 @@ package io.tidewater.dialect.shape;
 
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -51,7 +52,7 @@ public final class LiteralOperands {
         onlyCompared &= !(expression instanceof Expr.Parameter);
         boolean comparesRows = (expression.isCallOf(Core.IN)
                         ? !expression.children().getFirst().slots().isEmpty()
-                        : Comparison.of(expression).isPresent())
+                        : Comparison.of(expression).isPresent() || comparesTexts(expression))
                 && !expression.slots().isEmpty();
         for (Expr child : expression.children()) {
             if (comparesRows && child.isKnownEarly() && !child.contains(LiteralOperands::isUnsure)) {
@@ -60,6 +61,11 @@ public final class LiteralOperands {
                 visit(child);
             }
         }
+    }
+
+    private static boolean comparesTexts(Expr expression) {
+        return expression instanceof Call call
+                && FunctionTable.nameOf(call.operation()).equals("#compare_texts");
     }
 
     private void note(Expr operand) {

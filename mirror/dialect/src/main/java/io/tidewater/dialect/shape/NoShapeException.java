@@ -2,7 +2,7 @@ package io.tidewater.dialect.shape;
 
 /** Says why a query has no {@link Shape}. */
 public final class NoShapeException extends RuntimeException {
-    NoShapeException(String reason) {
+    public NoShapeException(String reason) {
         super(reason, null, false, false);
     }
 

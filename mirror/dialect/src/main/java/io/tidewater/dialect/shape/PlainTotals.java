@@ -43,7 +43,9 @@ public record PlainTotals(Plan.Scan scan, List<Expr> conditions, List<Shape.Tota
     }
 
     private static boolean isPlain(Shape.Total total, Plan.Scan scan) {
+        // The bits of floats are not in their order.
         return total.filter().equals(Core.TRUE)
+                && !total.slot().type().kind().isFloat()
                 && (total.argument() instanceof Slot slot
                         ? scan.slots().contains(slot) && ScanConditions.isStoredInOrder(scan, slot)
                         : total.fold() == Shape.Fold.COUNT && total.argument().equals(Core.TRUE));

@@ -2,7 +2,6 @@ package io.tidewater.dialect.shape;
 
 import static io.tidewater.dialect.shape.NoShapeException.unless;
 
-import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Evaluator;
@@ -12,7 +11,6 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.pushdown.ScanConditions;
 import io.tidewater.dialect.type.Kind;
-import io.tidewater.dialect.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +30,7 @@ final class ShapeReader {
     private record Test(Expr condition, Expr value, Comparison comparison, Expr operand) {}
 
     private final Plan.Select query;
+    private final @Nullable List<Boolean> switched;
     private final @Nullable List<@Nullable Object> pinnedValues;
 
     /** The selects above the grouping, lowest first. */
@@ -39,10 +38,12 @@ final class ShapeReader {
 
     private final Plan.@Nullable Grouping grouping;
     private final Sources sources;
+    private final List<Expr> switches = new ArrayList<>();
     private final List<Expr> pinned = new ArrayList<>();
     private final Set<Slot> used = new HashSet<>();
 
-    ShapeReader(Plan.Select query, @Nullable List<@Nullable Object> pinnedValues) {
+    ShapeReader(Plan.Select query, @Nullable List<Boolean> switched, @Nullable List<@Nullable Object> pinnedValues) {
+        this.switched = switched;
         this.query = query;
         this.pinnedValues = pinnedValues;
         query.walk(step -> unless(
@@ -50,7 +51,7 @@ final class ShapeReader {
                 "it asks about its session"));
         unless(!query.isVolatile(), "it calls a volatile function");
         Plan below = query;
-        for (; below instanceof Plan.Select select; below = select.from()) {
+        for (; below instanceof Plan.Select select; below = Sources.opened(select.from())) {
             selects.addFirst(select);
         }
         grouping = below instanceof Plan.Grouping found ? found : null;
@@ -63,9 +64,12 @@ final class ShapeReader {
     }
 
     Shape read() {
-        List<Test> tests = sources.where.stream().flatMap(ShapeReader::test).toList();
-        List<Test> equalities = tests.stream()
-                .filter(test -> test.comparison == Comparison.EQUAL && isComparedAsIs(test.value.type()))
+        List<Expr> conditions = sources.where.stream().flatMap(this::switched).toList();
+        List<Test> tests = conditions.stream().flatMap(ShapeReader::test).toList();
+        List<Test> equalities = Stream.concat(
+                        tests.stream().filter(test -> test.comparison == Comparison.EQUAL),
+                        conditions.stream().flatMap(this::list))
+                .filter(test -> Shape.isComparedAsIs(test.value.type()))
                 .toList();
         List<Test> bounds = grouping == null ? List.of() : bounds(tests);
         List<Sources.Joined> joined = join(Stream.concat(bounds.stream(), equalities.stream())
@@ -78,7 +82,8 @@ final class ShapeReader {
                 "it reads one row by its key");
 
         List<Shape.Key> keys = equalities.stream()
-                .map(test -> new Shape.Key(ofRow(test.value), test.operand))
+                .map(test -> new Shape.Key(
+                        ofRow(test.value), test.operand, test.operand.type().is(Kind.ARRAY)))
                 .toList();
         Optional<Shape.Window> window = bounds.stream()
                 .findFirst()
@@ -87,7 +92,9 @@ final class ShapeReader {
                         bounds.stream()
                                 .map(test -> new Shape.Bound(test.comparison, test.operand))
                                 .toList()));
-        List<Expr> rest = new ArrayList<>(sources.where);
+        List<Expr> rest = new ArrayList<>(conditions);
+        List<Test> cutoffs = grouping == null ? cutoffs(tests) : List.of();
+        cutoffs.forEach(test -> rest.set(rest.indexOf(test.condition), Core.not(Core.isNull(test.value))));
         Stream.concat(equalities.stream(), bounds.stream()).forEach(test -> rest.remove(test.condition));
         joined.stream().filter(table -> table.outer().isEmpty()).forEach(table -> rest.removeAll(table.equalities()));
         List<Shape.Table> tables =
@@ -95,18 +102,24 @@ final class ShapeReader {
         List<Expr> where = rest.stream().map(this::ofRow).toList();
 
         if (grouping != null) {
-            List<Slot> layout = new ArrayList<>();
-            Shape.Totals totals = totals(grouping, layout);
-            return new Shape(query, withUsed(tables), where, keys, window, totals, finishing(layout, selects), pinned);
+            var totals = new TotalsReader(grouping, value -> ofRow(sources.inlined(value)));
+            Finishing finishing = finishing(
+                    totals.layout(),
+                    Stream.concat(totals.step().stream(), selects.stream()).toList());
+            return new Shape(
+                    query, withUsed(tables), where, keys, window, totals.totals(), finishing, switches, pinned);
         }
         unless(tables.size() == 1, "it takes the first rows of a join");
         unless(
                 where.isEmpty()
-                        && equalities.stream()
-                                .allMatch(test -> ScanConditions.isExact(
-                                        first, Comparison.EQUAL.apply(ofRow(test.value), test.operand))),
+                        && keys.stream()
+                                .allMatch(key -> ScanConditions.isExact(
+                                        first,
+                                        Comparison.EQUAL.apply(
+                                                key.value(),
+                                                Expr.nothing(key.value().type())))),
                 "it takes the first rows under a condition that a scan cannot test");
-        Plan.Select last = lastStep();
+        Plan.Select last = lastStep(List.of());
         List<Shape.Table> table = withUsed(tables);
         Finishing finishing = finishing(table.getFirst().used(), List.of(last));
         SortKey order = finishing
@@ -114,7 +127,68 @@ final class ShapeReader {
                 .filter(key -> key.value() instanceof Slot slot && ScanConditions.isStoredInOrder(first, slot))
                 .orElseThrow(
                         () -> new NoShapeException("it is not ordered by a plain column, or computes what could fail"));
-        return new Shape(query, table, where, keys, window, new Shape.Best(order), finishing, pinned);
+        Plan.Select cut = lastStep(cutoffs.stream().map(Test::condition).toList());
+        return new Shape(
+                query,
+                table,
+                where,
+                keys,
+                window,
+                new Shape.Best(order),
+                finishing(table.getFirst().used(), List.of(cut)),
+                switches,
+                pinned);
+    }
+
+    /** Notes the switches of a condition, such as {@code $1 IS NULL OR a = $1}. Once they are set, it gives what is left. */
+    private Stream<Expr> switched(Expr condition) {
+        List<Expr> own = condition.isCallOf(Core.OR) && !condition.isKnownEarly()
+                ? condition.children().stream().filter(ShapeReader::varies).toList()
+                : List.of();
+        int first = switches.size();
+        switches.addAll(own);
+        if (switched == null || own.isEmpty()) {
+            return Stream.of(condition);
+        }
+        List<Expr> left =
+                condition.children().stream().filter(term -> !varies(term)).toList();
+        return switched.subList(first, switches.size()).contains(true)
+                ? Stream.empty()
+                : Core.conjuncts(Core.or(left)).stream();
+    }
+
+    /** A list of values of a table's key finds its rows faster than any shape could keep them. */
+    private Stream<Test> list(Expr condition) {
+        if (!condition.isCallOf(Core.IN) && !condition.isCallOf(Core.IN_ARRAY)) {
+            return Stream.empty();
+        }
+        Expr value = condition.children().getFirst();
+        List<Expr> others = condition.children().subList(1, condition.children().size());
+        Expr operand = condition.isCallOf(Core.IN) ? Core.array(value.type(), others) : others.getFirst();
+        boolean beginsKey = sources.scans.stream()
+                .anyMatch(scan -> value.slots().stream()
+                        .filter(scan.slots()::contains)
+                        .anyMatch(slot -> scan.table()
+                                        .primaryKey()
+                                        .indexOf(scan.column(slot).id())
+                                == 0));
+        return value.isKnownEarly() || !varies(operand) || beginsKey
+                ? Stream.empty()
+                : Stream.of(new Test(condition, value, Comparison.EQUAL, operand));
+    }
+
+    /** Bounds that only cut off the end of the order, so that the first rows are the same with and without them. */
+    private List<Test> cutoffs(List<Test> tests) {
+        return query.arrangement().order().stream()
+                .limit(1)
+                .flatMap(key -> tests.stream()
+                        .filter(test -> test.value instanceof Slot && test.value.equals(sources.inlined(key.value())))
+                        .filter(test -> switch (test.comparison) {
+                            case GREATER, AT_LEAST -> key.descending();
+                            case LESS, AT_MOST -> !key.descending();
+                            case EQUAL, NOT_EQUAL -> false;
+                        }))
+                .toList();
     }
 
     private static Stream<Test> test(Expr condition) {
@@ -185,64 +259,8 @@ final class ShapeReader {
                 .toList();
     }
 
-    /** Also lists the slots that the values of a group's row stand for. */
-    private Shape.Totals totals(Plan.Grouping grouped, List<Slot> layout) {
-        unless(grouped.sets().size() == 1, "it has grouping sets");
-        List<Expr> groups = new ArrayList<>();
-        for (Plan.Projection key : grouped.keys()) {
-            layout.add(key.slot());
-            groups.add(group(key.value()));
-        }
-        List<Shape.Total> totals = new ArrayList<>();
-        for (Plan.Projection output : grouped.aggregates()) {
-            var aggregate = (Aggregate) output.value();
-            if (aggregate.function().equals("any_value") && aggregate.clauses().equals(Aggregate.Clauses.NONE)) {
-                layout.add(output.slot());
-                groups.add(group(aggregate.arguments().getFirst()));
-            } else {
-                totals.add(total(output.slot(), aggregate));
-            }
-        }
-        totals.forEach(total -> layout.add(total.slot()));
-        return new Shape.Totals(groups, grouped.keys().size(), totals);
-    }
-
-    private Expr group(Expr value) {
-        unless(isComparedAsIs(value.type()) || value.type().isFree(), "it groups by a value of type " + value.type());
-        return ofRow(sources.inlined(value));
-    }
-
-    private Shape.Total total(Slot slot, Aggregate aggregate) {
-        Shape.Fold fold = switch (aggregate.function()) {
-            case "count" -> Shape.Fold.COUNT;
-            case "sum" -> Shape.Fold.SUM;
-            case "min", "bool_and" -> Shape.Fold.MIN;
-            case "max", "bool_or" -> Shape.Fold.MAX;
-            default ->
-                throw new NoShapeException(
-                        "it has an aggregate other than count, and exact sum, avg, min and max of numbers and times");
-        };
-        unless(!aggregate.clauses().distinct(), "it has an aggregate with DISTINCT");
-        Expr argument = aggregate.arguments().isEmpty()
-                ? Core.TRUE
-                : aggregate.arguments().getFirst();
-        SqlType type = argument.type();
-        unless(
-                fold == Shape.Fold.COUNT
-                        || type.kind().isInteger()
-                        || (type.isFixed() && type.scale() == slot.type().scale())
-                        || type.kind().isDateTime()
-                        || type.is(Kind.BOOL),
-                "it aggregates values of type " + type);
-        return new Shape.Total(
-                slot,
-                fold,
-                ofRow(sources.inlined(argument)),
-                ofRow(sources.inlined(aggregate.clauses().filter())));
-    }
-
     /** The query's one select, on rows that have passed its conditions. */
-    private Plan.Select lastStep() {
+    private Plan.Select lastStep(List<Expr> where) {
         Plan.Arrangement cut = query.arrangement();
         // How many rows to keep is part of what is kept.
         var arrangement = new Plan.Arrangement(
@@ -250,7 +268,7 @@ final class ShapeReader {
         List<Plan.Projection> outputs = query.outputs().stream()
                 .map(output -> new Plan.Projection(output.slot(), sources.inlined(output.value())))
                 .toList();
-        var last = new Plan.Select(List.of(), query.from(), List.of(), outputs, arrangement);
+        var last = new Plan.Select(List.of(), query.from(), where, outputs, arrangement);
         last.expressions().forEach(value -> used.addAll(value.slots()));
         return last;
     }
@@ -276,14 +294,5 @@ final class ShapeReader {
         return pinnedValues == null
                 ? value
                 : new Expr.Constant(Objects.requireNonNull(pinnedValues).get(pinned.indexOf(value)), value.type());
-    }
-
-    /** Whether two values are equal just if their Java objects are. */
-    private static boolean isComparedAsIs(SqlType type) {
-        return switch (type.kind()) {
-            case BOOL, INT2, INT4, INT8, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
-            case TEXT, VARCHAR, BPCHAR, ENUM, UUID, BYTEA -> true;
-            default -> type.isFixed();
-        };
     }
 }

@@ -1,6 +1,8 @@
 package io.tidewater.dialect.shape;
 
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A FROM clause as a flat list of tables and conditions, and the ways to join those tables along their keys. */
 final class Sources {
@@ -22,6 +25,8 @@ final class Sources {
      * @param equalities the conditions that {@code keyFrom} stands for
      */
     record Joined(Plan.Scan scan, List<Slot> keyFrom, List<Expr> equalities, Optional<List<Expr>> outer) {}
+
+    private static final String NOT_TABLES = "it reads something other than tables with inner or left joins";
 
     final List<Plan.Scan> scans = new ArrayList<>();
     final List<Expr> where = new ArrayList<>();
@@ -48,19 +53,21 @@ final class Sources {
     }
 
     private void add(Plan plan) {
-        switch (plan) {
-            case Plan.Scan scan -> scans.add(scan);
+        switch (opened(plan)) {
+            case Plan.Scan scan -> {
+                NoShapeException.unless(!scans.contains(scan), "it joins a WITH query to itself");
+                scans.add(scan);
+            }
             case Plan.Join join
             when join.type() == Source.JoinType.INNER && !join.isLateral() -> {
                 add(join.left());
                 add(join.right());
                 where.addAll(inlined(join.on()));
             }
-            case Plan.Join(Source.JoinType type, Plan left, Plan.Scan right, List<Expr> on)
+            case Plan.Join(Source.JoinType type, Plan left, Plan right, List<Expr> on)
             when type == Source.JoinType.LEFT -> {
                 add(left);
-                scans.add(right);
-                outerConditions.put(right, inlined(on));
+                addOuter(opened(right), on);
             }
             case Plan.Select select
             when isPlain(select) -> {
@@ -68,8 +75,53 @@ final class Sources {
                 where.addAll(inlined(select.where()));
                 select.outputs().forEach(output -> definitions.put(output.slot(), inlined(output.value())));
             }
-            default -> throw new NoShapeException("it reads something other than tables with inner or left joins");
+            default -> throw new NoShapeException(NOT_TABLES);
         }
+    }
+
+    /** A subquery of one table is joined as that table, under its conditions too. */
+    private void addOuter(Plan right, List<Expr> on) {
+        var inner = new Sources(right, List.of());
+        NoShapeException.unless(inner.scans.size() == 1, NOT_TABLES);
+        Plan.Scan scan = inner.scans.getFirst();
+        add(scan);
+        if (!right.equals(scan)) {
+            Slot key = scan.slots().stream()
+                    .filter(slot ->
+                            scan.table().primaryKey().contains(scan.column(slot).id()))
+                    .findFirst()
+                    .orElseThrow(() -> new NoShapeException(NOT_TABLES));
+            for (Slot slot : right.slots()) {
+                Expr value = inner.inlined(slot);
+                NoShapeException.unless(scan.slots().containsAll(value.slots()), NOT_TABLES);
+                definitions.put(slot, value instanceof Slot ? value : Core.ifPresent(key, value));
+            }
+        }
+        outerConditions.put(
+                scan,
+                Stream.concat(inlined(inner.where).stream(), inlined(on).stream())
+                        .toList());
+    }
+
+    /** A use of a WITH query as a subquery. PostgreSQL computes all of one that is used twice, errors included. */
+    static Plan opened(Plan plan) {
+        if (!(plan instanceof Plan.Reference reference) || reference.table().isRecursive()) {
+            return plan;
+        }
+        Plan query = reference.table().plan();
+        boolean harmless = reference.table().references() == 1
+                || query.expressions().stream()
+                        .allMatch(value -> value.parts().stream()
+                                .allMatch(part -> part.isKnownEarly()
+                                        || !(part instanceof Call call)
+                                        || Harmless.isHarmless(call)));
+        return harmless
+                ? Plan.Select.of(
+                        query,
+                        List.of(),
+                        Streams.zip(reference.slots().stream(), query.slots().stream(), Plan.Projection::new)
+                                .toList())
+                : plan;
     }
 
     private static boolean isPlain(Plan.Select select) {

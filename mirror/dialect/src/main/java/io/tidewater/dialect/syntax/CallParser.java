@@ -89,7 +89,11 @@ final class CallParser {
         in().expectSymbol("(");
         boolean star = in().acceptSymbol("*");
         boolean distinct = !star && !in().acceptKeyword("all") && in().acceptKeyword("distinct");
-        List<Node> arguments = star || in().peekSymbol(")") ? List.of() : in().commaSeparated(this::argument);
+        List<Node> arguments = star || in().peekSymbol(")")
+                ? List.of()
+                : in().commaSeparated(() -> argument(name)).stream()
+                        .flatMap(List::stream)
+                        .toList();
         List<Query.SortItem> order = parser.queries.orderBy();
         in().expectSymbol(")");
         boolean withinGroup = order.isEmpty() && in().acceptKeywords("within", "group");
@@ -103,16 +107,20 @@ final class CallParser {
                 name, arguments, new Node.Clauses(star, distinct, order, withinGroup, filter, over), offset);
     }
 
-    private Node argument() {
-        if (in().peekKeyword("variadic")) {
+    /** Several for a VARIADIC array, which is how PostgreSQL prints a JSON path in a view. */
+    private List<Node> argument(String function) {
+        if (in().acceptKeyword("variadic")) {
+            if (function.matches("jsonb?_extract_path(_text)?") && parser.expression() instanceof Node.ArrayOf path) {
+                return path.elements();
+            }
             throw in().unsupported("VARIADIC");
         }
         if (in().peek(1).isSymbol("=>") || in().peek(1).isSymbol(":=")) {
             String name = in().expectIdentifier();
             in().next();
-            return new Node.NamedArgument(name, parser.expression());
+            return List.of(new Node.NamedArgument(name, parser.expression()));
         }
-        return parser.expression();
+        return List.of(parser.expression());
     }
 
     private Node filter() {

@@ -144,7 +144,9 @@ final class OperatorParser {
             return in().next().text();
         }
         return parser.inParentheses(() -> {
-            if (in().acceptKeyword("pg_catalog")) {
+            if (in().peekKeyword("pg_catalog")
+                    || (parser.trustsOperators && in().peek(1).isSymbol("."))) {
+                in().next();
                 in().expectSymbol(".");
             }
             return in().next().text();

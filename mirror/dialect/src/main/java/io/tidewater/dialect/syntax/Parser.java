@@ -23,14 +23,24 @@ public final class Parser {
     final OperandParser operands = new OperandParser(this);
     final CallParser calls = new CallParser(this);
 
+    final boolean trustsOperators;
     private int depth;
 
-    private Parser(String sql) {
-        in = TokenCursor.of(sql);
+    private Parser(String sql, boolean trustsOperators) {
+        this.in = TokenCursor.of(sql);
+        this.trustsOperators = trustsOperators;
     }
 
     public static Query query(String sql) {
-        var parser = new Parser(sql);
+        return query(new Parser(sql, false));
+    }
+
+    /** For a view whose operators are all known to be PostgreSQL's or citext's, whichever schema has them. */
+    public static Query vettedQuery(String sql) {
+        return query(new Parser(sql, true));
+    }
+
+    private static Query query(Parser parser) {
         Query query = parser.queries.query();
         parser.in.acceptSymbol(";");
         parser.in.expectEnd();
@@ -38,7 +48,7 @@ public final class Parser {
     }
 
     public static Node expression(String sql) {
-        var parser = new Parser(sql);
+        var parser = new Parser(sql, false);
         Node node = parser.expression();
         parser.in.expectEnd();
         return node;

@@ -13,8 +13,10 @@ public sealed interface Source {
             @Nullable String database,
             @Nullable String schema,
             String name,
+            boolean only,
             @Nullable Alias alias,
-            int offset) implements Source {}
+            int offset)
+            implements Source {}
 
     record Derived(Query query, boolean lateral, @Nullable Alias alias) implements Source {}
 

@@ -96,7 +96,7 @@ final class SourceParser {
     }
 
     private Source table() {
-        in().acceptKeyword("only");
+        boolean only = in().acceptKeyword("only");
         int offset = parser.offset();
         String schema = null;
         String name = in().expectName();
@@ -110,7 +110,7 @@ final class SourceParser {
             schema = name;
             name = in().expectIdentifier();
         }
-        var table = new Source.Table(database, schema, name, alias(), offset);
+        var table = new Source.Table(database, schema, name, only, alias(), offset);
         if (!in().acceptKeyword("tablesample")) {
             return table;
         }

@@ -26,6 +26,14 @@ public final class Intervals {
         }
     }
 
+    /** Within a day of the limits, PostgreSQL 15 overflows in silence, and gives times such as 28:00. */
+    public static long clearOfLimits(long micros) {
+        if (micros < Long.MIN_VALUE + 2 * DAY || micros > Long.MAX_VALUE - 2 * DAY) {
+            throw tooLong();
+        }
+        return micros;
+    }
+
     public static PgException tooLong() {
         return PgException.unsupported("this use of an interval of over 290,000 years");
     }
@@ -67,7 +75,7 @@ public final class Intervals {
         int wholeDays = (int) (spiltSeconds / SECONDS_PER_DAY);
         spiltSeconds -= wholeDays * SECONDS_PER_DAY;
         long micros = nearest(scaled.applyAsDouble((double) value.micros()) + spiltSeconds * SECOND);
-        return new Interval(months, Math.addExact(days, wholeDays + (int) spiltDays), micros);
+        return new Interval(months, Math.addExact(days, wholeDays + (int) spiltDays), clearOfLimits(micros));
     }
 
     public static Interval justifyHours(Interval value) {

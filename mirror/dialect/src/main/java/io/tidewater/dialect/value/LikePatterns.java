@@ -3,11 +3,39 @@ package io.tidewater.dialect.value;
 import com.google.common.base.CharMatcher;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /** Rewrites the patterns of LIKE and SIMILAR TO. */
 public final class LikePatterns {
     private LikePatterns() {}
+
+    /** @param pattern {@linkplain #complete complete}, with a backslash as its escape */
+    public static boolean matches(String text, String pattern) {
+        int[] subject = text.codePoints().toArray();
+        int[] wanted = pattern.codePoints().toArray();
+        int next = 0;
+        // Where the pattern goes on after its last %, and how much of the text that has taken.
+        int afterAny = -1;
+        int taken = 0;
+        for (int at = 0; at < subject.length; ) {
+            boolean left = next < wanted.length;
+            int literal = left && wanted[next] == '\\' ? next + 1 : next;
+            if (left && wanted[next] == '%') {
+                afterAny = ++next;
+                taken = at;
+            } else if (left && (wanted[next] == '_' || wanted[literal] == subject[at])) {
+                next = literal + 1;
+                at++;
+            } else if (afterAny >= 0) {
+                next = afterAny;
+                at = ++taken;
+            } else {
+                return false;
+            }
+        }
+        return Arrays.stream(wanted, next, wanted.length).allMatch(each -> each == '%');
+    }
 
     /** The pattern with a backslash as its escape. */
     public static String withBackslash(String pattern, String escape) {

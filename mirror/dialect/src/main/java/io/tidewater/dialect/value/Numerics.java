@@ -53,9 +53,11 @@ public final class Numerics {
         return exact.setScale(Math.clamp(exact.scale(), 0, MAX_SCALE), RoundingMode.HALF_UP);
     }
 
-    public static BigDecimal fixed(BigDecimal value, int precision, int scale) {
-        BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_UP);
-        if (rounded.precision() > precision) {
+    public static BigDecimal fixed(Number value, int precision, int scale) {
+        BigDecimal rounded = value instanceof Double special && special.isInfinite()
+                ? null
+                : finite(value).setScale(scale, RoundingMode.HALF_UP);
+        if (rounded == null || rounded.precision() > precision) {
             throw new PgException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow");
         }
         return rounded;

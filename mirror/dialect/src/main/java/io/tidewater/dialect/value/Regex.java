@@ -183,20 +183,18 @@ public final class Regex {
                     .useAnchoringBounds(false);
             int from = start;
             while (from <= text.length() && (all || matches.isEmpty()) && matcher.find(from)) {
-                MatchResult match = syntax.canRunLong() ? shortest(matcher) : longest(matcher, text.length());
+                MatchResult match = syntax.canRunLong() ? shortest(matcher, text) : longest(matcher, text);
                 matches.add(match);
                 int end = match.end();
-                from = end > match.start()
-                        ? end
-                        : end + (end < text.length() ? Character.charCount(text.codePointAt(end)) : 1);
+                from = end > match.start() ? end : after(text, end);
             }
             return matches;
         });
     }
 
-    private static MatchResult shortest(Matcher matcher) {
+    private static MatchResult shortest(Matcher matcher, String text) {
         MatchResult first = matcher.toMatchResult();
-        for (int end = first.start(); end < first.end(); end++) {
+        for (int end = first.start(); end < first.end(); end = after(text, end)) {
             if (matcher.region(first.start(), end).matches()) {
                 return matcher.toMatchResult();
             }
@@ -205,10 +203,12 @@ public final class Regex {
     }
 
     @SuppressWarnings("JdkObsolete") // Only hitEnd says that no longer region can match.
-    private MatchResult longest(Matcher matcher, int length) {
+    private MatchResult longest(Matcher matcher, String text) {
         MatchResult first = matcher.toMatchResult();
         MatchResult longest = first;
-        for (int end = first.end() + 1; syntax.canFallShort() && end <= length; end++) {
+        for (int end = after(text, first.end());
+                syntax.canFallShort() && end <= text.length();
+                end = after(text, end)) {
             if (matcher.region(first.start(), end).matches()) {
                 longest = matcher.toMatchResult();
             } else if (!matcher.hitEnd()) {
@@ -216,6 +216,11 @@ public final class Regex {
             }
         }
         return longest;
+    }
+
+    /** A match must not end between the halves of a surrogate pair. */
+    private static int after(String text, int index) {
+        return index + (index < text.length() ? Character.charCount(text.codePointAt(index)) : 1);
     }
 
     private static <T> T guarded(Supplier<T> search) {

@@ -55,6 +55,22 @@ public final class Texts {
         return slice(text, from, from + count);
     }
 
+    public static String trimStart(String text, String characters) {
+        int start = 0;
+        while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+            start = text.offsetByCodePoints(start, 1);
+        }
+        return text.substring(start);
+    }
+
+    public static String trimEnd(String text, String characters) {
+        int end = text.length();
+        while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+            end = text.offsetByCodePoints(end, -1);
+        }
+        return text.substring(0, end);
+    }
+
     public static String repeat(String text, long count) {
         checkLength(text.length() * count);
         return text.repeat((int) Math.max(count, 0));

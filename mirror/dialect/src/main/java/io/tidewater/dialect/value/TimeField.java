@@ -118,10 +118,14 @@ public enum TimeField {
             case QUARTER -> value.months() % 12 / 3 + 1L;
             case YEAR -> years;
             case DECADE, CENTURY, MILLENNIUM -> years / years();
-            case EPOCH ->
-                Math.addExact(
-                        Math.multiplyExact(years * SECONDS_PER_YEAR, Timestamps.SECOND),
-                        Intervals.span(new Interval(value.months() % 12, value.days(), value.micros())));
+            case EPOCH -> {
+                long rest = Intervals.span(new Interval(value.months() % 12, value.days(), value.micros()));
+                try {
+                    yield Math.addExact(Math.multiplyExact(years * SECONDS_PER_YEAR, Timestamps.SECOND), rest);
+                } catch (ArithmeticException _) {
+                    throw Intervals.tooLong();
+                }
+            }
             case WEEK, DOW, ISODOW, DOY, ISOYEAR -> throw notFor("interval");
         };
     }

@@ -27,6 +27,7 @@ public final class Timestamps {
     public static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
     public static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final long EARLIEST = FIRST_DAY * DAY;
+    private static final long END_SINCE_2000 = 9_223_371_331_200_000_000L;
 
     /** It is asked for each row, and there are only so many zones and offsets. */
     private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
@@ -57,6 +58,17 @@ public final class Timestamps {
 
     public static PgException tooLate() {
         return PgException.unsupported("computing with a date after the year 294246");
+    }
+
+    /** PostgreSQL counts from 2000, and so has timestamps for thirty years after the last of these. */
+    public static long later(long micros, long elapsed) {
+        long sum = LongMath.saturatedAdd(micros, elapsed);
+        if (sum == INFINITY && micros - DateTimes.EPOCH_2000_MICROS < END_SINCE_2000 - elapsed) {
+            throw tooLate();
+        } else if (!isFinite(sum)) {
+            throw new ArithmeticException();
+        }
+        return sum;
     }
 
     public static long plusDays(long date, long days) {
@@ -136,7 +148,7 @@ public final class Timestamps {
             moved = toInstant(Math.addExact(toLocal(moved, zone), Math.multiplyExact(span.days(), DAY)), zone);
             checked(moved);
         }
-        return Math.addExact(moved, span.micros());
+        return later(moved, span.micros());
     }
 
     public static Interval between(long later, long earlier) {
@@ -191,7 +203,7 @@ public final class Timestamps {
         }
         // PostgreSQL rounds the distance from 2000.
         double since2000 = (seconds - (double) (DateTimes.EPOCH_2000_MICROS / SECOND)) * SECOND;
-        return Math.addExact(Intervals.nearest(since2000), DateTimes.EPOCH_2000_MICROS);
+        return later(DateTimes.EPOCH_2000_MICROS, Intervals.nearest(since2000));
     }
 
     /** Years before Christ are negative, and there is no year 0. */

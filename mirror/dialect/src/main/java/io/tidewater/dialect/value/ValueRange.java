@@ -65,8 +65,6 @@ public final class ValueRange {
                 && exact.setScale(type.scale(), RoundingMode.HALF_UP).precision() > type.precision()) {
             throw tooManyDigits();
         }
-        return type.isFixed()
-                ? Numerics.fixed(Numerics.finite(value), type.precision(), type.scale())
-                : Numerics.checked(value);
+        return type.isFixed() ? Numerics.fixed(value, type.precision(), type.scale()) : Numerics.checked(value);
     }
 }

@@ -13,12 +13,16 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -94,7 +98,38 @@ class CollationTest {
                             .mapToObj(i -> sorted.subList(i - 1, i + 1))
                             .limit(5))
                     .isEmpty();
+            for (int i = 1; i < sorted.size(); i++) {
+                for (String other : List.of(sorted.get(i - 1), sorted.get(Math.max(0, i - 20)), texts.get(i))) {
+                    assertThat(Integer.signum(order.compare(sorted.get(i), other)))
+                            .as("%s against %s", sorted.get(i), other)
+                            .isEqualTo(Integer.signum(ValueOrder.compare(order.key(sorted.get(i)), order.key(other))));
+                }
+            }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 40, -1, -7})
+    void textsThatAreRuledOutAreNeverAmongTheFirst(long wanted) {
+        Collation collation = Collation.of(new SourceCollation(0, "public", "mine", ENGLISH, "", Map.of()));
+        var random = new SplittableRandom(wanted);
+        List<String> texts = Stream.generate(() -> random.ints(random.nextInt(4), 0, 10)
+                        .mapToObj(i -> ALPHABETS.getFirst().substring(i, i + 1))
+                        .collect(Collectors.joining()))
+                .limit(2000)
+                .toList();
+        var leaders = new Leaders(wanted);
+        Comparator<String> order = (a, b) -> Long.signum(wanted) * ValueOrder.compare(a, b);
+
+        List<String> spared = texts.stream()
+                .map(text -> Objects.requireNonNullElseGet(leaders.ruleOut(text, collation), () -> collation.key(text)))
+                .sorted(order)
+                .toList();
+
+        List<String> whole = texts.stream().map(collation::key).sorted(order).toList();
+        int count = (int) Math.abs(wanted);
+        assertThat(spared.subList(0, count)).isEqualTo(whole.subList(0, count));
+        assertThat(Collections.frequency(spared, spared.getLast())).isGreaterThan(texts.size() / 2);
     }
 
     @ParameterizedTest

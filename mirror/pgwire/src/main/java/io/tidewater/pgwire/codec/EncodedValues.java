@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Values that lie in one array of bytes and are decoded when asked for. Refilled for each statement or row. */
 public final class EncodedValues implements Values {
+    private static final PgType[] TYPES = PgType.values();
+
     private byte[] bytes = {};
     private ZoneId zone = ZoneOffset.UTC;
     private InputStyle style = InputStyle.USUAL;
     private int size;
-    private PgType[] types = {};
+    /** Indexes into {@link #TYPES}. Storing references in a long-lived array would make work for the collector. */
+    private int[] types = {};
+
     private boolean[] binary = {};
     private int[] offsets = {};
     private int[] lengths = {};
@@ -27,7 +31,7 @@ public final class EncodedValues implements Values {
         size = count;
         zone = sessionZone;
         if (types.length < count) {
-            types = new PgType[count];
+            types = new int[count];
             binary = new boolean[count];
             offsets = new int[count];
             lengths = new int[count];
@@ -40,7 +44,7 @@ public final class EncodedValues implements Values {
 
     /** @param length negative for NULL */
     public void set(int index, PgType type, boolean isBinary, int offset, int length) {
-        types[index] = type;
+        types[index] = type.ordinal();
         binary[index] = isBinary;
         offsets[index] = offset;
         lengths[index] = length;
@@ -53,7 +57,7 @@ public final class EncodedValues implements Values {
 
     @Override
     public PgType type(int index) {
-        return types[Objects.checkIndex(index, size)];
+        return TYPES[types[Objects.checkIndex(index, size)]];
     }
 
     @Override
@@ -65,11 +69,11 @@ public final class EncodedValues implements Values {
     public void read(int index, DataType target, Datum into) {
         if (isNull(index)) {
             into.setNull();
-        } else if (!binary[index] && style.affects(types[index])) {
+        } else if (!binary[index] && style.affects(type(index))) {
             String text = new String(bytes, offsets[index], lengths[index], StandardCharsets.UTF_8);
-            Codecs.cast(style.respell(text, types[index]), types[index], target, zone, into);
+            Codecs.cast(style.respell(text, type(index)), type(index), target, zone, into);
         } else {
-            Codecs.decode(types[index], binary[index], bytes, offsets[index], lengths[index], target, zone, into);
+            Codecs.decode(type(index), binary[index], bytes, offsets[index], lengths[index], target, zone, into);
         }
     }
 

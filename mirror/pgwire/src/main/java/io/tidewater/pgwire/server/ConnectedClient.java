@@ -1,6 +1,7 @@
 package io.tidewater.pgwire.server;
 
 import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.SessionSettings;
@@ -18,6 +19,9 @@ final class ConnectedClient implements Client {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectedClient.class);
     private static final long NO_DEADLINE = 0;
     private static final long LOOK_INTERVAL_NANOS = 1_000_000_000;
+
+    /** Each look costs several system calls, which thousands of waiting sessions must not spend every second. */
+    private static final RateLimiter LOOKS = RateLimiter.create(1000);
 
     private final StartupPacket startup;
     private final int processId;
@@ -123,7 +127,9 @@ final class ConnectedClient implements Client {
 
     @Override
     public void cancelIfAbandoned() {
-        if (!thread.equals(Thread.currentThread()) || System.nanoTime() - lastSeenNanos < LOOK_INTERVAL_NANOS) {
+        if (!thread.equals(Thread.currentThread())
+                || System.nanoTime() - lastSeenNanos < LOOK_INTERVAL_NANOS
+                || !LOOKS.tryAcquire()) {
             return;
         }
         lastSeenNanos = System.nanoTime();

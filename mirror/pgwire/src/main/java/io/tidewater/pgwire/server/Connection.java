@@ -1,14 +1,18 @@
 package io.tidewater.pgwire.server;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.Buffer;
 import io.tidewater.pgwire.session.SessionSettings;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PushbackInputStream;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +25,8 @@ final class Connection {
     private static final int CANCEL_REQUEST = 80_877_102;
     private static final int TLS_REQUEST = 80_877_103;
     private static final int GSS_REQUEST = 80_877_104;
+    private static final byte TLS_HANDSHAKE = 0x16;
+    private static final String APPLICATION_PROTOCOL = "postgresql";
     private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(30);
 
     private final PgServer server;
@@ -29,6 +35,7 @@ final class Connection {
     private final int secret = Buffer.intAt(ScramVerifier.randomBytes(4), 0);
     private final long openedNanos = System.nanoTime();
     private boolean encrypted;
+    private Optional<byte[]> channelBinding = Optional.empty();
     private volatile @Nullable ConnectedClient client;
 
     Connection(PgServer server, Socket socket, int processId) {
@@ -42,9 +49,11 @@ final class Connection {
                 MemoryBudget.Account memory = server.memory.new Account()) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
-            var in = new MessageReader(socket.getInputStream(), memory);
+            var plain = new PushbackInputStream(socket.getInputStream());
+            var in = new MessageReader(plain, memory);
             var out = new MessageWriter(socket.getOutputStream());
             try {
+                acceptDirectTls(plain, in, out);
                 greet(in, out);
             } catch (FatalException | PgException e) {
                 out.error("FATAL", e instanceof FatalException fatal ? fatal.error : (PgException) e);
@@ -57,6 +66,38 @@ final class Connection {
         }
     }
 
+    /** With {@code sslnegotiation=direct} a client opens with the handshake. No message's length starts with that byte. */
+    private void acceptDirectTls(PushbackInputStream plain, MessageReader in, MessageWriter out) throws IOException {
+        int first = plain.read();
+        SSLContext tls = server.options.tls();
+        if (first == TLS_HANDSHAKE && tls != null) {
+            SSLSocket secure = encrypt(tls, new byte[] {TLS_HANDSHAKE}, in, out);
+            if (!APPLICATION_PROTOCOL.equals(secure.getApplicationProtocol())) {
+                throw new FatalException(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "received direct SSL connection request without ALPN protocol negotiation extension");
+            }
+        } else if (first >= 0) {
+            plain.unread(first);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private SSLSocket encrypt(SSLContext tls, byte[] alreadyRead, MessageReader in, MessageWriter out)
+            throws IOException {
+        var secure =
+                (SSLSocket) tls.getSocketFactory().createSocket(socket, new ByteArrayInputStream(alreadyRead), true);
+        SSLParameters parameters = secure.getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
+        secure.setSSLParameters(parameters);
+        in.switchTo(secure.getInputStream());
+        out.switchTo(secure.getOutputStream());
+        secure.startHandshake();
+        encrypted = true;
+        channelBinding = ChannelBinding.of(secure.getSession());
+        return secure;
+    }
+
     private void greet(MessageReader in, MessageWriter out) throws IOException {
         in.nextUntyped();
         int code = in.readInt();
@@ -66,7 +107,10 @@ final class Connection {
             code = in.readInt();
         }
         if (code == CANCEL_REQUEST) {
-            server.cancel(in.readInt(), in.readInt());
+            var key = new CancelKey(in.readInt(), in.readInt());
+            if (!server.cancel(key)) {
+                server.options.strayCancels().accept(key);
+            }
             return;
         }
         if (code >>> 16 != 3) {
@@ -91,10 +135,7 @@ final class Connection {
         out.buffer.put(tls == null ? 'N' : 'S');
         out.flush();
         if (tls != null) {
-            var secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
-            in.switchTo(secure.getInputStream());
-            out.switchTo(secure.getOutputStream());
-            encrypted = true;
+            encrypt(tls, new byte[0], in, out);
         }
     }
 
@@ -108,7 +149,7 @@ final class Connection {
         }
         ScramVerifier verifier =
                 server.backend.verifier(user).orElseGet(() -> ScramVerifier.decoy(server.decoySecret, user));
-        if (!ScramExchange.run(verifier, in, out)) {
+        if (!ScramExchange.run(verifier, channelBinding, in, out)) {
             throw new FatalException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
         }
@@ -132,10 +173,11 @@ final class Connection {
         return Optional.ofNullable(client);
     }
 
-    void cancel(int presentedSecret) {
+    boolean cancel(int presentedSecret) {
         if (presentedSecret == secret) {
             client().ifPresent(Client::cancel);
         }
+        return presentedSecret == secret;
     }
 
     void checkDeadline(long nowNanos) {

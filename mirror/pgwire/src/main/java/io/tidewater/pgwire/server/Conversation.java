@@ -35,6 +35,11 @@ final class Conversation {
     private final BiConsumer<String, String> reportParameter;
     private boolean skippingToSync;
     private boolean reportedStandby;
+    /**
+     * Drivers send BEGIN by itself, with the first statement right behind it. Its reply then travels with that
+     * statement's, which saves a packet and a wake-up at both ends.
+     */
+    private boolean holdsReply;
 
     Conversation(ConnectedClient client, Session session, MessageReader in, MessageWriter out) {
         this.client = client;
@@ -59,6 +64,10 @@ final class Conversation {
                 if (!skippingToSync || type == 'S') {
                     handle(type);
                 }
+                if (holdsReply && !in.hasMore()) {
+                    holdsReply = false;
+                    out.flush();
+                }
                 out.flushIfFull();
             }
         } finally {
@@ -68,6 +77,7 @@ final class Conversation {
 
     private void handle(char type) throws IOException {
         boolean endsExchange = type == 'Q' || type == 'S' || type == 'F';
+        holdsReply &= !endsExchange;
         try {
             dispatch(type);
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
@@ -122,6 +132,9 @@ final class Conversation {
                 transaction.commitIfImplicit(); // First, so that a failed commit is not preceded by a success.
             }
             complete(done);
+            holdsReply = statements.size() == 1
+                    && prepared instanceof Prepared.Command it
+                    && it.command() instanceof SessionCommand.Begin;
             names.closePortal(""); // Its statement may be large, and the client may now fall silent.
             out.flushIfFull();
         }
@@ -233,6 +246,9 @@ final class Conversation {
             reportStandby();
         }
         out.readyForQuery(transaction.status().code);
+        if (!holdsReply) {
+            out.flush();
+        }
         client.startIdling();
     }
 

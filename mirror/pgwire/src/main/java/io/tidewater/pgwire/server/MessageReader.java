@@ -146,6 +146,11 @@ final class MessageReader {
         }
     }
 
+    /** Whether the next message has begun to arrive. */
+    boolean hasMore() {
+        return windowAt < windowEnd;
+    }
+
     /** Lets go of the current message. */
     void release() {
         body = window;

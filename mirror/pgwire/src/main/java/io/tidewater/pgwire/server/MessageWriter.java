@@ -141,12 +141,11 @@ final class MessageWriter {
         end();
     }
 
-    void readyForQuery(char status) throws IOException {
+    void readyForQuery(char status) {
         sendAsides();
         begin('Z');
         buffer.put(status);
         end();
-        flush();
     }
 
     void parameterStatus(String name, String value) {

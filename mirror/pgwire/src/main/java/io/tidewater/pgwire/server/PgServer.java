@@ -2,6 +2,7 @@ package io.tidewater.pgwire.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -24,6 +25,11 @@ import org.slf4j.LoggerFactory;
 public final class PgServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
     private static final int MAX_UNAUTHENTICATED = 1000;
+
+    /** Beyond this, logins start {@link #LOGIN_GAP} apart, so that a storm of handshakes cannot take all cores. */
+    private static final int LOGINS_AT_ONCE = 64;
+
+    private static final Duration LOGIN_GAP = Duration.ofMillis(3);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
 
     final ServerOptions options;
@@ -78,11 +84,11 @@ public final class PgServer implements AutoCloseable {
                 .toList();
     }
 
-    void cancel(int processId, int secret) {
-        Connection target = connections.get(processId);
-        if (target != null) {
-            target.cancel(secret);
-        }
+    /** Returns whether the key is that of a session here. */
+    @CanIgnoreReturnValue
+    public boolean cancel(CancelKey key) {
+        Connection target = connections.get(key.processId());
+        return target != null && target.cancel(key.secret());
     }
 
     private void accept() {
@@ -90,10 +96,13 @@ public final class PgServer implements AutoCloseable {
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
-                if (connections.size()
-                        >= options.maxConnections() - sessionSlots.availablePermits() + MAX_UNAUTHENTICATED) {
+                int loggingIn = connections.size() - options.maxConnections() + sessionSlots.availablePermits();
+                if (loggingIn >= MAX_UNAUTHENTICATED) {
                     socket.close();
                     continue;
+                }
+                if (loggingIn > LOGINS_AT_ONCE) {
+                    LockSupport.parkNanos(LOGIN_GAP.toNanos());
                 }
                 do {
                     processId = processId % Integer.MAX_VALUE + 1;

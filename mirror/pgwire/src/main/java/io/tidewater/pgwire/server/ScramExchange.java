@@ -2,28 +2,45 @@ package io.tidewater.pgwire.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Bytes;
 import io.tidewater.pgwire.SqlState;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The server's side of one SCRAM-SHA-256 exchange (RFC 5802), without channel binding. */
+/** The server's side of one SCRAM-SHA-256 exchange (RFC 5802), bound to the TLS channel if the client asks. */
 final class ScramExchange {
     private static final String MECHANISM = "SCRAM-SHA-256";
-    private static final Pattern CLIENT_FIRST = Pattern.compile("([ny],,)(n=[^,]*,r=([!-+\\--~]+)(?:,.*)?)");
+    private static final String BOUND_MECHANISM = MECHANISM + "-PLUS";
+    private static final Pattern CLIENT_FIRST =
+            Pattern.compile("((?:[ny]|p=tls-server-end-point),,)(n=[^,]*,r=([!-+\\--~]+)(?:,.*)?)");
     private static final Pattern CLIENT_FINAL = Pattern.compile("(c=([^,]*),r=([^,]*)(?:,.*)?),p=([A-Za-z0-9+/]{43}=)");
 
     private ScramExchange() {}
 
     /** Returns whether the client proved that it knows the password. */
-    static boolean run(ScramVerifier verifier, MessageReader in, MessageWriter out) throws IOException {
-        ask(10, MECHANISM + "\0\0", in, out);
-        if (!in.readString().equals(MECHANISM)) {
-            throw new FatalException(SqlState.PROTOCOL_VIOLATION, "only " + MECHANISM + " is accepted");
+    static boolean run(ScramVerifier verifier, Optional<byte[]> channel, MessageReader in, MessageWriter out)
+            throws IOException {
+        List<String> offered = channel.isPresent() ? List.of(BOUND_MECHANISM, MECHANISM) : List.of(MECHANISM);
+        ask(10, String.join("\0", offered) + "\0\0", in, out);
+        String chosen = in.readString();
+        if (!offered.contains(chosen)) {
+            throw new FatalException(
+                    SqlState.PROTOCOL_VIOLATION, "only " + String.join(" or ", offered) + " is accepted");
         }
         Matcher first = matched(CLIENT_FIRST, in.readText(in.readInt()));
+        String header = first.group(1);
+        boolean bound = chosen.equals(BOUND_MECHANISM);
+        // "y" says that the client could bind but saw no offer, so somebody has removed ours.
+        if (header.startsWith("p") != bound || (header.startsWith("y") && channel.isPresent())) {
+            throw new FatalException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "SCRAM channel binding negotiation error");
+        }
+        byte[] binding = Bytes.concat(header.getBytes(US_ASCII), bound ? channel.orElseThrow() : new byte[0]);
         String nonce = first.group(3) + ScramVerifier.base64(ScramVerifier.randomBytes(18));
         String challenge = "r=" + nonce + ",s=" + ScramVerifier.base64(verifier.salt) + ",i=" + verifier.iterations;
 
@@ -37,7 +54,7 @@ final class ScramExchange {
         }
         boolean proved = MessageDigest.isEqual(ScramVerifier.sha256(clientKey), verifier.storedKey)
                 && last.group(3).equals(nonce)
-                && last.group(2).equals(ScramVerifier.base64(first.group(1).getBytes(US_ASCII)));
+                && last.group(2).equals(ScramVerifier.base64(binding));
         if (proved) {
             out.authentication(12, "v=" + ScramVerifier.base64(ScramVerifier.hmac(verifier.serverKey, transcript)));
             out.authentication(0, "");

@@ -60,6 +60,7 @@ final class StandardSettings {
             SettingDefinition.bool("check_function_bodies", true),
             SettingDefinition.bool("row_security", true),
             SettingDefinition.bool("jit", false),
+            SettingDefinition.bool("synchronize_seqscans", true),
             SettingDefinition.text("synchronous_commit", "on"),
             SettingDefinition.text("work_mem", "4MB"),
             SettingDefinition.text("hash_mem_multiplier", "2"),

@@ -12,6 +12,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ class MessageFuzzTest {
             }
             backend.notes.clear();
             backend.neverWrites = random.nextBoolean();
-            String replies = converse(conversation.toByteArray());
+            String replies = converse(conversation.toByteArray(), new ByteArrayOutputStream());
             assertThat(replies).as("seed %d", seed).doesNotContain("CXX000");
             errors += replies.contains("C08P01") ? 1 : 0;
         }
@@ -83,8 +84,31 @@ class MessageFuzzTest {
         }
     }
 
-    private String converse(byte[] input) throws IOException {
-        var replies = new ByteArrayOutputStream();
+    @Test
+    void theReplyToBeginWaitsOnlyForMessagesThatHaveArrived() throws IOException {
+        assertThat(writesAfter("Qbegin", "Qtable notes")).hasSize(1);
+        assertThat(writesAfter("Qbegin")).singleElement().asString().endsWith("T");
+        assertThat(writesAfter("Qbegin", "CS")).singleElement().asString().contains("BEGIN");
+        assertThat(writesAfter("Qtable notes", "Qtable notes")).hasSize(2);
+    }
+
+    /** What is written, after the greeting, before the server would wait for more than these messages. */
+    private List<String> writesAfter(String... messages) throws IOException {
+        var input = new Buffer(64);
+        for (String message : messages) {
+            frame(message.charAt(0), (message.substring(1) + "\0").getBytes(US_ASCII), input);
+        }
+        List<String> writes = new ArrayList<>();
+        converse(input.toByteArray(), new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                writes.add(new String(bytes, offset, length, ISO_8859_1));
+            }
+        });
+        return writes.subList(1, writes.size() - 1);
+    }
+
+    private String converse(byte[] input, ByteArrayOutputStream replies) throws IOException {
         var in = new MessageReader(new ByteArrayInputStream(input), MemoryBudget.ofHeap().new Account());
         var out = new MessageWriter(replies);
         var startup = new StartupPacket("ann", "db", Map.of(), List.of());

@@ -218,7 +218,7 @@ class PgServerTest {
         server = PgServer.start(ServerOptions.on("127.0.0.1", 0).withTls(selfSigned(folder)), backend);
         Path file = Files.writeString(folder.resolve("notes.csv"), "1,one\n2,\"t,wo\"\n");
         String url = "postgresql://ann:p%C3%A4ssword@127.0.0.1:" + server.port()
-                + "/db?sslmode=require&target_session_attrs=read-write";
+                + "/db?sslmode=require&channel_binding=require&target_session_attrs=read-write";
         assertThat(Programs.run(List.of(
                         "psql",
                         "-XAt",

@@ -167,7 +167,7 @@ public final class Auditor implements AutoCloseable {
             List<Finding> findings = catalogCheck.next(connected.link(), known);
             work = System.nanoTime() - start;
             if (findings.stream().allMatch(it -> it.damage().isEmpty()) && System.nanoTime() - rowsDueNanos >= 0) {
-                known.values().removeIf(tables::isPending);
+                known.values().removeIf(table -> tables.isPending(table) || table.isPartial());
                 findings = Stream.concat(findings.stream(), compareRows(connected, known, position).stream())
                         .toList();
             }

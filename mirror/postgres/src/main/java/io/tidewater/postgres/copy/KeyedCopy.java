@@ -8,6 +8,7 @@ import io.tidewater.postgres.read.SourceSnapshot;
 import io.tidewater.postgres.read.TableReader;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.PartialUpdate;
+import io.tidewater.postgres.tables.PartitionFilter;
 import io.tidewater.postgres.tables.Rows;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -50,6 +52,10 @@ final class KeyedCopy extends TableCopy {
 
     private final GivenKeys given;
     private final RowKey key;
+
+    /** The attached leaves that it copies, or none if it copies the whole table. */
+    private final Set<Long> group;
+
     private final HeldChanges held;
 
     /** By the hash of a key: whether a change may have touched it. This spares most rows a look at the disk. */
@@ -77,6 +83,7 @@ final class KeyedCopy extends TableCopy {
         super(workshop, table.id());
         this.given = new GivenKeys(workshop.keys, id);
         this.key = new RowKey(table.schema());
+        this.group = groupOf(table);
         this.held = new HeldChanges(workshop::newFile);
         this.filterMask =
                 Integer.highestOneBit(Math.clamp(pages * FILTER_BITS_PER_PAGE, MIN_FILTER_BITS, MAX_FILTER_BITS)) - 1;
@@ -89,15 +96,31 @@ final class KeyedCopy extends TableCopy {
         copy.earlierHorizon = OptionalLong.of(progress.horizon());
         copy.since = progress.since();
         copy.owesUnknownRows = progress.owesRows();
-        copy.loading = CompletableFuture.runAsync(() -> copy.load(table.schema(), mirror), Environment.SYSTEM.io());
+        copy.loading = CompletableFuture.runAsync(() -> copy.load(table, mirror), Environment.SYSTEM.io());
         return copy;
     }
 
-    private void load(TableSchema table, Snapshot mirror) {
+    private static Set<Long> groupOf(MirroredTable table) {
+        return table.lacking().isEmpty() ? Set.of() : table.lacking().getFirst();
+    }
+
+    @Override
+    boolean suits(MirroredTable now) {
+        return group.equals(groupOf(now));
+    }
+
+    private void load(MirroredTable copied, Snapshot mirror) {
+        TableSchema table = copied.schema();
+        // The keys of other partitions would do no harm.
+        Filter rows = PartitionFilter.of(
+                        copied, group.isEmpty() ? Set.copyOf(copied.source().leaves()) : group)
+                .<Filter>map(shares -> new Filter.Or(
+                        shares.stream().map(PartitionFilter.Share::filter).toList()))
+                .orElse(Filter.TRUE);
         List<Column> columns = table.columns().stream()
                 .filter(column -> table.keyColumnIds().contains(column.id()))
                 .toList();
-        ScanRequest keys = ScanRequest.of(id, columns.stream().map(Column::id).toList(), Filter.TRUE);
+        ScanRequest keys = ScanRequest.of(id, columns.stream().map(Column::id).toList(), rows);
         Scan.Pass pass = mirror.scan(List.of(keys), () -> {
                     if (closed) {
                         throw new CancellationException();
@@ -205,8 +228,8 @@ final class KeyedCopy extends TableCopy {
         boolean isFurther = furtherSweeps > 0;
         if (sweep == null) {
             sweep = isFurther
-                    ? new Sweep(workshop, table.source(), furtherNext, PageRange.USUAL_PAGES, false)
-                    : new Sweep(workshop, table.source(), next, workshop.pagesPerPiece, false);
+                    ? new Sweep(workshop, table.source(), group, furtherNext, PageRange.USUAL_PAGES, false)
+                    : new Sweep(workshop, table.source(), group, next, workshop.pagesPerPiece, false);
         }
         surveyed = sweep.surveyed().orElse(surveyed);
         var reading = new Reading(

@@ -89,7 +89,7 @@ public final class SourceDigests implements AutoCloseable {
         // Without the row id, which only the mirror has. Its bit in the map of nulls must go with it.
         TableSchema full = table.schema();
         var schema = new TableSchema(0, 1, full.namespace(), full.name(), full.sourceColumns(), List.of());
-        var plain = new MirroredTable(table.source(), schema, false, table.textColumns());
+        var plain = new MirroredTable(table.source(), schema, false, table.textColumns(), table.labels(), List.of());
         List<CompletableFuture<RowDigest>> parts = Leaf.of(link, table.source().leaves()).stream()
                 .flatMap(leaf -> Streams.stream(leaf.ranges(0, PAGES_PER_QUERY)))
                 .map(range -> readers.submit(session ->
@@ -112,7 +112,7 @@ public final class SourceDigests implements AutoCloseable {
                         && table.name().equals(source.name()))
                 .flatMap(table -> table.columns().stream())
                 .filter(column -> column.type().kind() == ColumnType.Kind.OTHER)
-                .map(Column::id)
+                .map(column -> Column.place(column.id()))
                 .collect(Collectors.toSet());
     }
 

@@ -84,6 +84,20 @@ final class Surveyor implements AutoCloseable {
         return result;
     }
 
+    /** The end of the log, once the table's present {@link Writers} have ended. */
+    CompletableFuture<Long> outlast(SourceTable table) {
+        var result = new CompletableFuture<Long>();
+        later(
+                0,
+                result,
+                () -> await(
+                        new Writers(link(), table.leaves()),
+                        FIRST_POLL_MILLIS,
+                        result,
+                        () -> result.complete(SourceSnapshot.of(link()).endOfLog())));
+        return result;
+    }
+
     private void await(Writers writers, long pollMillis, CompletableFuture<?> result, Runnable then) {
         if (writers.haveEnded(link())) {
             then.run();

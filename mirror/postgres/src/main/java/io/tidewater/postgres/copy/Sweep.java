@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -59,6 +60,7 @@ final class Sweep implements AutoCloseable {
     private final Deque<CompletableFuture<Piece>> ahead = new ArrayDeque<>();
     private final long pagesPerPiece;
     private final SourceTable table;
+    private final Set<Long> only;
     private final Place start;
     private @Nullable Iterator<PageRange> ranges;
     private long pages;
@@ -68,6 +70,12 @@ final class Sweep implements AutoCloseable {
 
     /** @param oneSnapshot whether all pieces are read at the survey's snapshot, which then lasts as long */
     Sweep(Workshop workshop, SourceTable table, Place start, long pagesPerPiece, boolean oneSnapshot) {
+        this(workshop, table, Set.of(), start, pagesPerPiece, oneSnapshot);
+    }
+
+    /** @param only the leaves to read, or none for all */
+    Sweep(Workshop workshop, SourceTable table, Set<Long> only, Place start, long pagesPerPiece, boolean oneSnapshot) {
+        this.only = only;
         this.workshop = workshop;
         this.table = table;
         this.start = start;
@@ -87,7 +95,9 @@ final class Sweep implements AutoCloseable {
             found.shared().ifPresent(workshop.surveyor::renew); // So a capture that stands still lets go of it.
         }
         if (ranges == null) {
-            List<Leaf> leaves = found.leaves();
+            List<Leaf> leaves = found.leaves().stream()
+                    .filter(leaf -> only.isEmpty() || only.contains(leaf.oid()))
+                    .toList();
             if (leaves.stream().anyMatch(leaf -> leaf.oid() == start.leaf() && leaf.file() != start.file())) {
                 throw new TableCopy.StartOver("its rows have moved since its copy began");
             }

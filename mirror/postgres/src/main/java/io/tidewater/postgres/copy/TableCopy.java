@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pieces of one table's copy to the stream. It runs on capture's thread. */
-abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, KeylessCopy {
+abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, KeylessCopy, ColumnRefill {
     /** How much of the held changes one step passes on. */
     static final int BYTES_PER_STEP = 4 << 20;
 
@@ -57,6 +57,11 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     abstract Outcome step(MirroredTable table, long streamedThrough, int piecesAhead);
 
     abstract CopyProgress progress();
+
+    /** Whether it can still finish the table, which has kept its id. */
+    boolean suits(MirroredTable now) {
+        return true;
+    }
 
     /** Whether a commit that the mirror has is still needed here. */
     boolean lacks(long startOfCommit) {

@@ -4,11 +4,14 @@ import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -20,15 +23,20 @@ final class Waitlist {
 
     private final Catalog catalog;
     private final Surveyor surveyor;
+    private final Copier.Requests requests;
     private final NavigableSet<Entry> entries =
             new TreeSet<>(Comparator.comparingLong(Entry::pages).thenComparingInt(Entry::tableId));
     private List<MirroredTable> unmeasured = List.of();
     private @Nullable CompletableFuture<Map<Long, Long>> sizes;
 
-    /** Ids only rise. */
-    private int listedThrough;
+    private final Set<Integer> listed = new HashSet<>();
+    private long listedRevision = -1;
 
-    Waitlist(Catalog catalog, Surveyor surveyor) {
+    /** By table id and {@link MirroredTable#lastRewritten}. */
+    private final Map<List<Integer>, CompletableFuture<Long>> writersEnded = new HashMap<>();
+
+    Waitlist(Catalog catalog, Surveyor surveyor, Copier.Requests requests) {
+        this.requests = requests;
         this.catalog = catalog;
         this.surveyor = surveyor;
     }
@@ -36,8 +44,12 @@ final class Waitlist {
     /** Measures new tables in the background, and returns whether some have joined the list. */
     boolean update() {
         if (sizes == null) {
-            unmeasured =
-                    List.copyOf(catalog.pending().tailMap(listedThrough, false).values());
+            unmeasured = listedRevision == catalog.revision()
+                    ? List.of()
+                    : catalog.unfinished().values().stream()
+                            .filter(table -> !listed.contains(table.id()))
+                            .toList();
+            listedRevision = catalog.revision();
             if (!unmeasured.isEmpty()) {
                 sizes = surveyor.sizes(unmeasured.stream()
                         .flatMap(table -> table.source().leaves().stream())
@@ -53,6 +65,7 @@ final class Waitlist {
         if (done.isCompletedExceptionally()
                 && done.exceptionNow() instanceof DatabaseException e
                 && e.isLockFailure()) {
+            listedRevision = -1;
             return false;
         }
         Map<Long, Long> pages = Sweep.resultOf(done);
@@ -60,24 +73,40 @@ final class Waitlist {
             entries.add(new Entry(
                     table.id(),
                     table.source().leaves().stream()
+                            .filter(leaf -> table.lacking().isEmpty() || table.lacks(leaf))
                             .mapToLong(leaf -> pages.getOrDefault(leaf, 0L))
                             .sum()));
-            listedThrough = table.id();
+            listed.add(table.id());
         }
         return true;
     }
 
     /** The smallest of the tables that are still pending and are ready. */
-    Optional<Entry> first(Predicate<MirroredTable> isReady) {
+    Optional<Entry> first(long streamedThrough, Predicate<MirroredTable> isReady) {
         for (Iterator<Entry> each = entries.iterator(); each.hasNext(); ) {
             Entry entry = each.next();
-            MirroredTable table = catalog.pending().get(entry.tableId());
+            MirroredTable table = catalog.unfinished().get(entry.tableId());
             if (table == null) {
                 each.remove();
-            } else if (isReady.test(table)) {
+                listed.remove(entry.tableId());
+            } else if (isReady.test(table) && spellsAsNow(table, streamedThrough)) {
                 return Optional.of(entry);
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Renaming an enum's label waits for no writer, and one that is open is decoded with the old label. So a copy heeds
+     * the stream only once that has brought them all.
+     */
+    private boolean spellsAsNow(MirroredTable table, long streamedThrough) {
+        if (table.source().spellings().isEmpty()) {
+            return true;
+        }
+        CompletableFuture<Long> ended = writersEnded.computeIfAbsent(
+                List.of(table.id(), table.lastRewritten()),
+                _ -> surveyor.outlast(table.source()).whenComplete((_, _) -> requests.tick()));
+        return ended.isDone() && Sweep.resultOf(ended) <= streamedThrough;
     }
 }

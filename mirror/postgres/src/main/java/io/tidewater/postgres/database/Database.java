@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 
 /**
@@ -39,6 +40,10 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
                 SourceUrl.parse(config.get(Settings.SOURCE_URL)),
                 "tidewater_" + config.id().toString().replace("-", "").substring(0, 12),
                 "tidewater_" + secret.substring(0, 24));
+    }
+
+    public Optional<Database> standby() {
+        return url.standby().map(standby -> new Database(standby, name, messagePrefix));
     }
 
     public Link connect() {

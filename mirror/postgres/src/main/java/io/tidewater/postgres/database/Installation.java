@@ -46,6 +46,7 @@ public final class Installation {
             "partitions",
             "describe",
             "announce",
+            "views",
             "before-ddl",
             "ddl",
             "privileges");
@@ -208,12 +209,8 @@ public final class Installation {
                 """, row -> row.getLong(1));
     }
 
-    /**
-     * Prepares the tables one by one, and then writes their descriptions to the log.
-     *
-     * @param complete whether they are all tables, which the log is then told too
-     */
-    public static void announce(Link link, Collection<Long> tables, boolean complete, Consumer<String> onWait) {
+    /** Prepares the tables one by one, and then writes their descriptions to the log. */
+    public static void announce(Link link, Collection<Long> tables, Consumer<String> onWait) {
         link.run(SHORT_LOCK_WAITS);
         for (long table : tables) {
             prepare(link, table, onWait);
@@ -226,13 +223,15 @@ public final class Installation {
                             Longs.toArray(some)),
                     () -> onWait.accept("a table"));
             // No lock orders the word that a table is left out with the DDL that brings it back.
-            announce(link, among(link, leftOut, true), false, onWait);
+            announce(link, among(link, leftOut, true), onWait);
         }
-        if (complete) {
-            link.update("SELECT @mirror@.emit('{\"kind\": \"listed\"}')");
-            if (FormerInstallation.exists(link)) {
-                untilLocked(() -> link.run(link.named(script("upgrade-end"))), () -> onWait.accept(OWN_TABLES));
-            }
+    }
+
+    /** Tells the log that every table has been announced. */
+    public static void endListing(Link link, Consumer<String> onWait) {
+        link.update("SELECT @mirror@.emit('{\"kind\": \"listed\"}')");
+        if (FormerInstallation.exists(link)) {
+            untilLocked(() -> link.run(link.named(script("upgrade-end"))), () -> onWait.accept(OWN_TABLES));
         }
     }
 

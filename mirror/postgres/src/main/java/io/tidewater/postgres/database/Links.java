@@ -39,6 +39,12 @@ public final class Links implements AutoCloseable {
         return link;
     }
 
+    /** Also ends what the server is doing for them. */
+    public synchronized void cancelAndClose() {
+        open.stream().filter(link -> !link.isClosed()).forEach(Link::cancelAndClose);
+        close();
+    }
+
     @Override
     public synchronized void close() {
         closed = true;

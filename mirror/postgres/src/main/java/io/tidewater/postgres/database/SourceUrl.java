@@ -12,12 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A libpq URL in the JDBC driver's terms. */
 public record SourceUrl(String hosts, String database, ImmutableMap<String, String> properties) {
+    private static final String TARGET = "targetServerType";
     private static final Pattern URL =
             Pattern.compile("postgres(?:ql)?://(?:([^:@/]*)(?::([^@/]*))?@)?([^/?@]+)(?:/([^?]*))?(?:\\?(.*))?");
     private static final ImmutableMap<String, String> DRIVER_NAMES = ImmutableMap.of(
@@ -60,12 +62,25 @@ public record SourceUrl(String hosts, String database, ImmutableMap<String, Stri
         return new SourceUrl(parts.group(3), requireNonNull(database), ImmutableMap.copyOf(properties));
     }
 
-    /** Holds the credentials. Of several hosts it picks the primary. */
+    /** The same address for reaching a standby, if it names several hosts. */
+    Optional<SourceUrl> standby() {
+        return Optional.of(hosts)
+                .filter(it -> it.contains(","))
+                .map(_ -> new SourceUrl(
+                        hosts,
+                        database,
+                        ImmutableMap.<String, String>builder()
+                                .putAll(properties)
+                                .put(TARGET, "secondary")
+                                .buildOrThrow()));
+    }
+
+    /** Holds the credentials. Of several hosts it picks the primary, unless it is for a {@link #standby}. */
     public String jdbcUrl() {
         var url = new StringJoiner(
                 "&", "jdbc:postgresql://%s/%s?".formatted(hosts, URLEncoder.encode(database, UTF_8)), "");
         properties.forEach((name, value) -> url.add(name + "=" + URLEncoder.encode(value, UTF_8)));
-        return (hosts.contains(",") ? url.add("targetServerType=primary") : url).toString();
+        return (hosts.contains(",") && !properties.containsKey(TARGET) ? url.add(TARGET + "=primary") : url).toString();
     }
 
     @Override

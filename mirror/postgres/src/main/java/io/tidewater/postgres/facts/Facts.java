@@ -13,14 +13,18 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Writes the database's attributes to its log when they change, so that they reach the mirror in commit order. */
 public final class Facts {
     private final List<Fact> facts;
+    private final ViewWatch views;
     private final Map<String, Attributes> announced = new ConcurrentHashMap<>();
 
     /** @param published the attributes that the mirror has already */
     public Facts(SourceUrl url, Links links, Attributes published) {
+        views = new ViewWatch(published);
         facts = List.of(
                 new DefaultSettings(url),
                 Unhurried.names(),
                 Unhurried.roles(),
+                Unhurried.comments(),
+                Unhurried.foreignKeys(),
                 new UsedCollations(links, published),
                 new PredefinedCollations(links, published));
     }
@@ -30,13 +34,18 @@ public final class Facts {
         announced.remove(topic);
     }
 
+    public static void announce(Link link, String topic, Attributes attributes) {
+        link.update("SELECT @mirror@.emit(?::json)", Json.text(new Notice.Learned(topic, attributes)));
+    }
+
     public void announceChanges(Link link) {
         for (Fact fact : facts) {
             Attributes now = fact.read(link);
             if (!now.equals(announced.get(fact.topic()))) {
-                link.update("SELECT @mirror@.emit(?::json)", Json.text(new Notice.Learned(fact.topic(), now)));
+                announce(link, fact.topic(), now);
                 announced.put(fact.topic(), now);
             }
         }
+        views.announceChanges(link);
     }
 }

@@ -2,6 +2,8 @@ package io.tidewater.postgres.facts;
 
 import io.tidewater.postgres.database.Link;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Comment;
+import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRole;
 import java.util.Map;
@@ -16,21 +18,21 @@ final class Unhurried implements Fact {
     private Attributes found = Attributes.NONE;
     private long dueNanos = System.nanoTime();
 
-    private Unhurried(String topic, String query) {
+    Unhurried(String topic, String query) {
         this.topic = topic;
         this.query = query;
     }
 
-    /** The {@link SourceNames}. Only a namesake can hide a table, so few names are ever listed. */
+    /** The {@link SourceNames}. Only a namesake can hide a table or view, so few names are ever listed. */
     static Fact names() {
         return new Unhurried(SourceNames.TOPIC, """
                 WITH namesakes AS MATERIALIZED (
                   SELECT oid, relname, relnamespace FROM (
                     SELECT oid, relname, relnamespace, holds_rows, count(*) FILTER (WHERE holds_rows) OVER (PARTITION BY relname) AS tables
-                    FROM pg_class, CAST(relkind IN ('r', 'p') AND NOT relispartition AS boolean) holds_rows
+                    FROM pg_class, CAST(relkind IN ('r', 'p', 'v') AND NOT relispartition AS boolean) holds_rows
                     WHERE relpersistence <> 't') relations
                   WHERE CASE WHEN tables > holds_rows::int OR relname LIKE '%$changes' OR relnamespace = to_regnamespace('tidewater')
-                    THEN NOT holds_rows OR @mirror@.obstacle(oid) IS NOT NULL END)
+                    THEN NOT holds_rows OR (@mirror@.obstacle(oid) IS NOT NULL AND NOT @mirror@.mirrors_view(oid)) END)
                 SELECT nspname, coalesce(json_agg(relname ORDER BY relname) FILTER (WHERE relname IS NOT NULL), '[]')::text
                 FROM pg_namespace n LEFT JOIN namesakes ON relnamespace = n.oid
                 WHERE nspname !~ '^pg_(toast|temp)' GROUP BY nspname""");
@@ -50,6 +52,30 @@ final class Unhurried implements Fact {
                 FROM pg_roles r LEFT JOIN pg_roles a ON pg_has_role(r.oid, a.oid, 'MEMBER') AND a.rolname = (
                   SELECT option_value FROM starts WHERE setrole IN (0, r.oid) ORDER BY setrole DESC, setdatabase DESC LIMIT 1)
                 WHERE r.rolcanlogin""");
+    }
+
+    /** Each {@link Comment} on what is mirrored. */
+    static Fact comments() {
+        return new Unhurried(Comment.TOPIC, """
+                WITH commented AS MATERIALIZED (
+                  SELECT objoid, array_agg(objsubid) AS parts, array_agg(description) AS texts FROM pg_description
+                  WHERE classoid = 'pg_class'::regclass AND objoid >= 16384 GROUP BY objoid)
+                SELECT objoid::text, (
+                  SELECT coalesce(json_agg(json_build_object('column_id', part, 'text', text) ORDER BY part), '[]')::text
+                  FROM unnest(parts, texts) comments(part, text)
+                  WHERE part NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(objoid) WHERE NOT allowed))
+                FROM commented WHERE @mirror@.obstacle(objoid) IS NULL OR @mirror@.mirrors_view(objoid)""");
+    }
+
+    /** Each {@link ForeignKey} of a mirrored table. */
+    static Fact foreignKeys() {
+        return new Unhurried(ForeignKey.TOPIC, """
+                WITH keys AS MATERIALIZED (
+                  SELECT conrelid, json_agg(json_build_object('name', conname, 'column_ids', conkey, 'target', confrelid::bigint,
+                    'target_column_ids', confkey, 'on_update', confupdtype, 'on_delete', confdeltype, 'match', confmatchtype,
+                    'deferrable', condeferrable, 'deferred', condeferred, 'validated', convalidated) ORDER BY oid)::text AS keys
+                  FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0 GROUP BY conrelid)
+                SELECT conrelid::text, keys FROM keys WHERE @mirror@.obstacle(conrelid) IS NULL""");
     }
 
     @Override

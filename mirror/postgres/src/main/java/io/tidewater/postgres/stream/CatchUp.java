@@ -1,156 +1,283 @@
 package io.tidewater.postgres.stream;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Comparators;
+import io.tidewater.base.Environment;
+import io.tidewater.base.UserError;
+import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.database.RestartPoints;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.database.Tasks;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.postgresql.copy.CopyOut;
-import org.postgresql.replication.LogSequenceNumber;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads a backlog several times as fast as the stream can. Each of a few connections decodes another stretch of the log
- * from a temporary copy of the slot, and sends the result in bulk when its turn comes. One more slot, the stretch finder, skips
- * through the log ahead of them, and is what they copy.
+ * Reads the log on {@link Lanes}, several times as fast as the stream can: a backlog in long stretches, and then short
+ * ones at the end of the log for as long as rows come faster than the stream could bring them. The short ones go to a
+ * standby if there is one that keeps up.
  *
- * <p>A stretch holds the transactions whose commit starts in it, so the stretches in order are the stream. Decoding one
- * begins at the slot's restart point, which a long transaction holds back; stretches then grow, to keep the log from
- * being read over and over.
+ * <p>Decoding a stretch begins at the slot's restart point, which a long transaction holds back. Stretches then grow,
+ * to keep the log from being read over and over.
  */
 final class CatchUp implements AutoCloseable {
-    private static final int COPY_HEADER_BYTES = 19;
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
-    /** The plugin's message follows the row's number of fields and the field's length. */
-    private static final int PAYLOAD_OFFSET = 6;
-
-    /** Stretches start short, so that rows soon come, and grow to this many times the usual size. */
+    /** Stretches grow to this many times the log that each reads twice, and rarely past as many times their usual size. */
     private static final int GROWTH = 4;
 
-    /** @param reread how much log before the stretch had to be read as well */
-    private record Decoded(TemporarySlot lane, CopyOut rows, byte[] first, long reread) {}
+    /** How often a stretch is cut at the end of the log. Each costs some milliseconds, and a commit waits for its own. */
+    private static final Duration PACE = Duration.ofMillis(250);
 
-    private final Link control;
-    private final boolean binary;
-    private final long stretchBytes;
-    private final Deque<TemporarySlot> idle = new ArrayDeque<>();
+    /** Half of what one stream brings over a network. */
+    private static final long BUSY_MESSAGES_PER_SECOND = 60_000;
+
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration RATE_WINDOW = Duration.ofSeconds(3);
+    private static final Duration ADVANCE_INTERVAL = Duration.ofSeconds(2);
+
+    private enum Ending {
+        /** The stream can take over. */
+        CALM,
+        /** The other server should go on. */
+        HAND_OVER
+    }
+
+    /** @param stretchBytes their usual size, which is also the backlog that is worth a catch-up */
+    record Options(int lanes, boolean binary, long stretchBytes) {}
+
+    private final Database database;
+    private final Options options;
+    private final MessageQueue queue;
+    private final LongSupplier confirmed;
+    private final LongAdder standbyStretches;
     private final Links links;
-    private final List<Link> opened = new ArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("postgres-catch-up-", 0).factory());
+            Thread.ofPlatform().daemon().name("postgres-catch-up-planner-", 0).factory());
 
-    private final ExecutorService findingStretches = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("postgres-stretch-finder").factory());
+    private volatile @Nullable Lanes inUse;
+    private volatile long reread;
+    private volatile boolean busy;
+    private long windowNanos = System.nanoTime();
+    private long windowMessages;
 
-    CatchUp(Links links, Link control, boolean binary, long stretchBytes) {
-        this.links = links;
-        this.control = control;
-        this.binary = binary;
-        this.stretchBytes = stretchBytes;
+    /** The end of the last stretch that was transferred whole. */
+    private long readThrough;
+
+    CatchUp(
+            Database database,
+            Options options,
+            MessageQueue queue,
+            LongSupplier confirmed,
+            LongAdder standbyStretches) {
+        this.database = database;
+        this.options = options;
+        this.queue = queue;
+        this.confirmed = confirmed;
+        this.standbyStretches = standbyStretches;
+        this.links = new Links(database);
     }
 
-    /** Reads until little of the log is left. Meanwhile it moves the slot itself up to {@code confirmed}. */
-    void readInto(MessageQueue queue, int lanes, LongSupplier confirmed) throws SQLException, InterruptedException {
-        for (int i = 0; i < lanes; i++) {
-            Link link = track(links.connect());
-            // The result waits on the server for its turn, in memory as far as it fits.
-            link.run("SET work_mem = '64MB'");
-            idle.add(TemporarySlot.open(link));
+    /** Reads until the stream can take over. Meanwhile it moves the slot itself up to what is confirmed. */
+    void read() throws SQLException, InterruptedException {
+        String history;
+        Optional<Database> secondary;
+        try (Link replication = links.connectForReplication(Map.of())) {
+            history = Lanes.historyOf(replication);
+            secondary = database.standby()
+                    .filter(_ -> replication.test("SELECT current_setting('server_version_num')::int >= 160000"));
         }
-        TemporarySlot stretchFinder = TemporarySlot.open(track(links.connectForReplication(Map.of())));
-        Link advancer = track(links.connect());
-        Deque<Future<Decoded>> decoding = new ArrayDeque<>();
-        Future<?> advancing = CompletableFuture.completedFuture(null);
-        long next = queue.lastCommit();
-        long reread = 0;
-        long longest = stretchBytes / 2;
-        while (true) {
-            long end = Slot.endOfLog(control);
-            long shortest = Math.max(stretchBytes / 4, reread / 2);
-            // A transaction that the stream left unfinished is read however little log follows it.
-            long leftToStream = queue.openMessages() > 0 ? 0 : stretchBytes / 16;
-            while (!idle.isEmpty() && end - next > (decoding.isEmpty() ? leftToStream : shortest)) {
-                long size = Math.clamp((end - next) / lanes, shortest, Math.max(longest, 2 * reread));
-                size = end - next - size < shortest ? end - next : size;
-                decoding.add(decode(stretchFinder, idle.remove(), next, next + size));
+        Future<?> advancing = threads.submit(() -> keepAdvancing(history));
+        for (Duration delay = Duration.ZERO; ; delay = StandbyLanes.RETRY) {
+            try (var standby = new StandbyLanes(secondary, delay, server -> openOn(server, history))) {
+                try (Lanes primary = Lanes.onPrimary(database, options.lanes(), options.binary())) {
+                    if (read(primary, Optional.of(standby), advancing) == Ending.CALM) {
+                        return;
+                    }
+                }
+                try {
+                    LOG.info("A standby decodes the log from here on");
+                    if (read(standby.from(Long.MAX_VALUE).orElseThrow(), Optional.empty(), advancing) == Ending.CALM) {
+                        return;
+                    }
+                    LOG.info("The standby is behind, so the primary decodes the log again");
+                } catch (DatabaseException | SQLException e) {
+                    LOG.warn("Decoding on the standby failed, so the primary does it again. {}", e.getMessage());
+                }
+            }
+        }
+    }
+
+    private Lanes openOn(Database standby, String history) {
+        Lanes lanes = Lanes.onStandby(standby, options.lanes(), options.binary(), history);
+        try (Link primary = links.connect()) {
+            if (Slot.endOfLog(primary) - lanes.start() > options.stretchBytes()) {
+                throw new UserError("It is too far behind.");
+            }
+            return lanes;
+        } catch (RuntimeException e) {
+            lanes.close();
+            throw e;
+        }
+    }
+
+    /** @param standby empty if these are its own lanes */
+    private Ending read(Lanes lanes, Optional<StandbyLanes> standby, Future<?> advancing)
+            throws SQLException, InterruptedException {
+        BlockingQueue<Optional<Future<Lanes.Decoded>>> stretches = new LinkedBlockingQueue<>();
+        long from = Math.max(queue.lastCommit(), readThrough);
+        if (lanes.start() > from) {
+            throw new ResumeRequest("the replication slot has moved past commits that were not read");
+        }
+        // A transaction that the stream left unfinished is read however little log follows it.
+        boolean owed = queue.openMessages() > 0;
+        inUse = lanes;
+        Future<Ending> planning = threads.submit(() -> {
+            try (Link primary = links.connect()) {
+                return new Planner(lanes, standby, primary, from, owed).run(next -> stretches.add(Optional.of(next)));
+            } finally {
+                stretches.add(Optional.empty());
+            }
+        });
+        try {
+            for (var next = stretches.take(); next.isPresent(); next = stretches.take()) {
+                Lanes.Decoded stretch = Tasks.await(next.get());
+                reread = stretch.reread();
+                count(lanes.transfer(stretch, queue));
+                readThrough = stretch.end();
+                standbyStretches.add(standby.isEmpty() ? 1 : 0);
+                if (advancing.isDone()) {
+                    Tasks.await(advancing);
+                }
+            }
+            return Tasks.await(planning);
+        } finally {
+            planning.cancel(true);
+        }
+    }
+
+    /** It turns busy as soon as a window has its messages, and calm only at the end of one that has not. */
+    private void count(long messages) {
+        windowMessages += messages;
+        long elapsed = System.nanoTime() - windowNanos;
+        boolean isFast =
+                windowMessages * 1e9 > BUSY_MESSAGES_PER_SECOND * (double) Math.max(elapsed, RATE_WINDOW.toNanos());
+        if (isFast || elapsed > RATE_WINDOW.toNanos()) {
+            busy = isFast;
+            windowNanos += elapsed;
+            windowMessages = 0;
+        }
+    }
+
+    /** Cuts the log into stretches, on a thread of its own so that no lane waits for another's transfer. */
+    private final class Planner {
+        private final Lanes lanes;
+        private final Optional<StandbyLanes> standby;
+        private final Link primary;
+        private final RestartPoints restartPoints;
+        private long next;
+        private boolean owed;
+        private long cutNanos = System.nanoTime() - PACE.toNanos();
+
+        Planner(Lanes lanes, Optional<StandbyLanes> standby, Link primary, long from, boolean owed) {
+            this.lanes = lanes;
+            this.standby = standby;
+            this.primary = primary;
+            this.restartPoints = new RestartPoints(primary);
+            this.next = from;
+            this.owed = owed;
+        }
+
+        Ending run(Consumer<Future<Lanes.Decoded>> stretches) throws InterruptedException {
+            long usual = options.stretchBytes();
+            while (true) {
+                TemporarySlot lane = lanes.awaitIdle();
+                long endOnPrimary = Slot.endOfLog(primary);
+                if (endOnPrimary - next <= usual) {
+                    Environment.SYSTEM.sleep(
+                            Comparators.max(Duration.ZERO, PACE.minusNanos(System.nanoTime() - cutNanos)));
+                    cutNanos = System.nanoTime();
+                    // Beside a long transaction only the stream reads nothing twice.
+                    long leftToStream = reread > GROWTH * usual ? usual / 2 : busy ? -1 : usual / 16;
+                    if (!owed && endOnPrimary - next <= leftToStream && lanes.areIdleBut(1)) {
+                        return Ending.CALM;
+                    }
+                    restartPoints.markNow();
+                }
+                long end = lanes.endOfLog(lane);
+                if (standby.isPresent()
+                        ? standby.get().from(next).isPresent() && end - next <= usual
+                        : endOnPrimary - end > usual) {
+                    return Ending.HAND_OVER;
+                }
+                long size = sizeFor(end - next);
+                if (size == 0) {
+                    lanes.release(lane);
+                    Environment.SYSTEM.sleep(POLL);
+                    continue;
+                }
+                stretches.accept(lanes.decode(lane, next, next + size));
                 next += size;
-                longest = Math.min(longest * 3 / 2, GROWTH * stretchBytes);
+                owed = false;
             }
-            if (decoding.isEmpty()) {
-                return;
+        }
+
+        /** Zero if it is better to wait for more log, or for the other lanes. */
+        private long sizeFor(long unread) {
+            long usual = options.stretchBytes();
+            long shortest = Math.max(usual / 2, reread / 2);
+            boolean follows = busy && reread <= GROWTH * usual && unread >= reread / 4;
+            if (unread <= 0 || (unread < shortest && !follows && !lanes.areIdleBut(1))) {
+                return 0;
             }
-            Decoded stretch = Tasks.await(decoding.remove());
-            transfer(stretch, queue);
-            idle.add(stretch.lane());
-            reread = stretch.reread();
-            if (advancing.isDone()) {
-                Tasks.await(advancing);
-                advancing = threads.submit(() -> {
-                    advance(advancer, stretchFinder, confirmed.getAsLong());
-                    return advancer;
-                });
+            long longest = Math.max(Math.clamp(GROWTH * reread, usual, GROWTH * usual), 2 * reread);
+            long size = Math.clamp(unread / options.lanes(), shortest, longest);
+            return unread - size < shortest ? unread : size;
+        }
+    }
+
+    /** Moves the mirror's own slot, which nobody else reads meanwhile. */
+    private void keepAdvancing(String history) {
+        while (true) {
+            Environment.SYSTEM.sleep(ADVANCE_INTERVAL);
+            long place = confirmed.getAsLong();
+            try (Link replication = links.connectForReplication(Map.of())) {
+                if (!history.equals(Lanes.historyOf(replication))) {
+                    throw new ResumeRequest("another server has become the primary");
+                }
+                if (Slot.find(replication)
+                        .filter(slot -> slot.confirmed() < place)
+                        .isPresent()) {
+                    LiveStream.skip(replication, "@mirror@", place);
+                }
             }
         }
     }
 
-    /** Moves the mirror's own slot, as {@link TemporarySlot#skipTo} does, through the stretch finder's replication connection. */
-    private void advance(Link link, TemporarySlot stretchFinder, long place) throws InterruptedException {
-        if (Slot.find(link).filter(slot -> slot.confirmed() < place).isPresent()) {
-            Tasks.await(
-                    findingStretches.submit(() -> LiveStream.confirmUnread(stretchFinder.link(), "@mirror@", place)));
-            Slot.advance(link, "@mirror@", place);
-        }
-    }
-
-    private Link track(Link link) {
-        opened.add(link);
-        return link;
-    }
-
-    /** Must be called for the stretches in their order. */
-    private Future<Decoded> decode(TemporarySlot stretchFinder, TemporarySlot lane, long from, long to) {
-        Future<Long> placed = findingStretches.submit(() -> {
-            stretchFinder.skipTo(from);
-            return lane.moveTo(stretchFinder);
-        });
-        // A failure shows when the next stretch asks for the same.
-        var _ = findingStretches.submit(() -> stretchFinder.skipTo(to));
-        return threads.submit(() -> {
-            long restart = Tasks.await(placed);
-            CopyOut rows = lane.link().copies().copyOut(lane.link().named("""
-                    COPY (SELECT data FROM pg_logical_slot_peek_binary_changes('%s', '%s', NULL,
-                      'proto_version', '1', 'publication_names', '@mirror@', 'messages', 'true', 'binary', '%s')) TO STDOUT (FORMAT binary)
-                    """.formatted(
-                            lane.name(), LogSequenceNumber.valueOf(to).asString(), binary)));
-            byte[] first = requireNonNull(rows.readFromCopy());
-            return new Decoded(lane, rows, Arrays.copyOfRange(first, COPY_HEADER_BYTES, first.length), from - restart);
-        });
-    }
-
-    private static void transfer(Decoded stretch, MessageQueue queue) throws SQLException, InterruptedException {
-        for (byte[] row = stretch.first(); row != null; row = stretch.rows().readFromCopy()) {
-            if (row.length > PAYLOAD_OFFSET) { // Not the trailer.
-                queue.add(row, PAYLOAD_OFFSET, () -> {});
-            }
-        }
+    /** Ends the reading, without waiting for any server. Any thread may call it. */
+    void abort() {
+        Optional.ofNullable(inUse).ifPresent(Lanes::abort);
+        links.close();
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
-        findingStretches.shutdownNow();
-        opened.forEach(Link::cancelAndClose);
+        links.cancelAndClose();
     }
 }

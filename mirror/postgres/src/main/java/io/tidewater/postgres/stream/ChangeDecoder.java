@@ -12,6 +12,7 @@ import io.tidewater.postgres.tables.RowLimit;
 import io.tidewater.postgres.tables.UnfitValueException;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.SourceNames;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -81,6 +82,11 @@ public final class ChangeDecoder {
 
             @Override
             public boolean accept(MirroredTable table, PartialUpdate update) {
+                if (update.omitted().stream()
+                        .anyMatch(index -> Refill.since(table.schema().columns().get(index))
+                                .isPresent())) {
+                    return false;
+                }
                 Optional<byte[]> row = mirrorWriter
                         .omittedValues()
                         .complete(table, update, () -> upcomingKeys(table))
@@ -149,9 +155,11 @@ public final class ChangeDecoder {
                 upkeep.settle();
                 catalog.rowsChanged(oid, "its rows changed without row events");
             }
+            case Notice.Recomputed recomputed -> upkeep.recomputed(recomputed);
             case Notice.Dropped(long oid) -> upkeep.dropped(oid);
             case Notice.Doubted(long oid) -> announce.accept(oid);
             case Notice.Learned learned -> catalog.learn(learned);
+            case Notice.View view -> catalog.learn(view);
             case Notice.Hiding hiding -> {
                 catalog.learn(hiding);
                 doubtTopic.accept(SourceNames.TOPIC); // It may be gone again before anyone looks.
@@ -176,12 +184,14 @@ public final class ChangeDecoder {
     private void row(char type, Message message) {
         Long leaf = message.readOid();
         MirroredTable table = writing(leaf);
-        if (table == null || !wants(table)) {
+        boolean isCopied = table != null && (catalog.isPending(table) || table.lacks(leaf));
+        if (table == null
+                || !(isCopied ? copier.wants(table, leaf, startOfCommit, alreadyPublished) : !alreadyPublished)) {
             return;
         }
         try {
             RowEvents events = decoderOf(leaf, table);
-            if (events == null || !events.decode(type, message, catalog.isPending(table) ? toCopy : toMirror)) {
+            if (events == null || !events.decode(type, message, isCopied ? toCopy : toMirror)) {
                 announce.accept(table.source().oid());
                 catalog.copyAgain(table, "a change does not fit what the mirror knows of it");
             }
@@ -211,7 +221,7 @@ public final class ChangeDecoder {
             if (!wants(table)) {
                 continue;
             }
-            if (!leaves.containsAll(table.source().leaves())) {
+            if (!leaves.containsAll(table.source().leaves()) || !table.lacking().isEmpty()) {
                 upkeep.truncated(table, leaves);
             } else if (catalog.isPending(table)) {
                 copier.truncated(table);
@@ -223,7 +233,9 @@ public final class ChangeDecoder {
     }
 
     private boolean wants(MirroredTable table) {
-        return catalog.isPending(table) ? copier.wants(table, startOfCommit, alreadyPublished) : !alreadyPublished;
+        return catalog.isPending(table)
+                ? copier.wants(table, table.source().leaves().getFirst(), startOfCommit, alreadyPublished)
+                : !alreadyPublished;
     }
 
     private List<byte[]> upcomingKeys(MirroredTable table) {

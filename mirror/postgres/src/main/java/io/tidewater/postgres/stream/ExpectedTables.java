@@ -143,8 +143,14 @@ final class ExpectedTables {
                 }
             }
             case Notice.Rewritten(long oid) -> expect(lookUp(oid), Optional.empty());
+            case Notice.Recomputed recomputed -> expect(lookUp(recomputed.oid()), Optional.empty());
             case Notice.Dropped(long oid) -> expect(lookUp(oid), Optional.empty());
-            case Notice.Doubted _, Notice.Learned _, Notice.Hiding _, Notice.Listed _, Notice.Tick _ -> {}
+            case Notice.Doubted _,
+                    Notice.Learned _,
+                    Notice.View _,
+                    Notice.Hiding _,
+                    Notice.Listed _,
+                    Notice.Tick _ -> {}
         }
     }
 

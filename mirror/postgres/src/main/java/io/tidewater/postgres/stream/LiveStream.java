@@ -3,6 +3,7 @@ package io.tidewater.postgres.stream;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Slot;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -32,15 +33,22 @@ final class LiveStream {
         this.copy = start(replication, "@mirror@", from, binary, streaming);
     }
 
-    /** Confirms a place in a slot that nobody reads, and that is not past it. Unlike an advance, this reads no log. */
-    static void confirmUnread(Link replication, String slot, long place) {
+    /**
+     * Moves a slot that nobody reads to a later place. An advance takes the restart point only one step past what was
+     * confirmed before it, so the place is first confirmed unread.
+     *
+     * @param unused a replication connection that has never streamed, since PostgreSQL ends any second logical stream
+     *     without hearing from it
+     */
+    static void skip(Link unused, String slot, long place) {
         try {
-            CopyDual copy = start(replication, slot, place, false, false);
+            CopyDual copy = start(unused, slot, place, false, false);
             confirm(copy, place);
             copy.endCopy();
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }
+        Slot.advance(unused, slot, place);
     }
 
     private static CopyDual start(Link replication, String slot, long from, boolean binary, boolean streaming)

@@ -12,9 +12,11 @@ import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +28,7 @@ public final class SlotReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlotReader.class);
 
     /** Ticks and keepalives never leave a live stream silent for this many seconds. */
-    private static final ImmutableMap<String, String> PLAIN_STREAM = ImmutableMap.of("socketTimeout", "300");
-
-    private static final ImmutableMap<String, String> PACED_STREAM = ImmutableMap.<String, String>builder()
-            .putAll(PLAIN_STREAM)
-            .put("socketFactory", PacedSockets.class.getName())
-            .buildOrThrow();
+    private static final ImmutableMap<String, String> STREAM_OPTIONS = ImmutableMap.of("socketTimeout", "300");
 
     private static final Duration STALL_PATIENCE = Duration.ofSeconds(4);
 
@@ -50,6 +47,7 @@ public final class SlotReader implements AutoCloseable {
     /** How far a stream that confirms nothing lets the slot fall behind. */
     private static final long BYTES_PER_ADVANCE = 8 << 20;
 
+    private final Database database;
     private final Links links;
     private final boolean binary;
     private final long catchUpBytes;
@@ -57,19 +55,22 @@ public final class SlotReader implements AutoCloseable {
     private final AtomicLong confirmed = new AtomicLong();
     private final LongAdder catchUps = new LongAdder();
     private final LongAdder failedCatchUps = new LongAdder();
+    private final LongAdder standbyStretches = new LongAdder();
     private final Thread receiver =
             Thread.ofPlatform().daemon().name("postgres-stream").unstarted(this::receive);
     private final long maxLanes;
     private long failuresInARow;
     private long noCatchUpBeforeNanos = System.nanoTime();
     private volatile long streamAfter;
+    private volatile @Nullable CatchUp catchingUp;
     private final LongAdder stalls = new LongAdder();
     private long stalledAt = -1;
     private Duration lastPatience = STALL_PATIENCE;
 
     /** Brings the commits that start at or after {@code from}. */
     public SlotReader(ClusterConfig config, long from, boolean binary) {
-        this.links = new Links(Database.of(config));
+        this.database = Database.of(config);
+        this.links = new Links(database);
         this.binary = binary;
         this.catchUpBytes = config.get(Settings.SOURCE_CATCH_UP_BACKLOG).orElse(128 << 20);
         this.maxLanes = config.get(Settings.SOURCE_CATCH_UP_WORKERS);
@@ -101,6 +102,10 @@ public final class SlotReader implements AutoCloseable {
 
     public long stalls() {
         return stalls.sum();
+    }
+
+    public long standbyStretches() {
+        return standbyStretches.sum();
     }
 
     public long failedCatchUps() {
@@ -136,8 +141,7 @@ public final class SlotReader implements AutoCloseable {
         // Once it has confirmed anything, such a stream would acknowledge the application's commits, or hold them up.
         boolean mute = passesForStandby(control);
         long confirmedBefore = Slot.find(control).map(Slot::confirmed).orElse(0L);
-        // The small window of a paced socket is what stalls are suspected of, so after one it is not used again.
-        try (Link replication = links.connectForReplication(stalls.sum() == 0 ? PACED_STREAM : PLAIN_STREAM);
+        try (Link replication = links.connectForReplication(STREAM_OPTIONS);
                 var watch = new StallWatch(control, replication, stallPatience())) {
             var stream =
                     new LiveStream(replication, queue.lastCommit(), binary, streaming, mute ? () -> 0 : confirmed::get);
@@ -229,16 +233,18 @@ public final class SlotReader implements AutoCloseable {
                                 .isPresent());
     }
 
-    /** One slot is for the stretch finder, and one stays free for {@code verify}. */
+    /** Two slots are for the stretch finder, and one stays free for {@code verify}. */
     private int lanes(Link control) {
-        return (int) Math.min(maxLanes, Slot.free(control) - 2);
+        return (int) Math.min(maxLanes, Slot.free(control) - 3);
     }
 
     private void catchUp(Link control) throws SQLException, InterruptedException {
         catchUps.increment();
         Slot.findUnused(control);
-        try (var backlog = new CatchUp(links, control, binary, catchUpBytes)) {
-            backlog.readInto(queue, Math.max(1, lanes(control)), confirmed::get);
+        var options = new CatchUp.Options(Math.max(1, lanes(control)), binary, catchUpBytes);
+        try (var backlog = new CatchUp(database, options, queue, confirmed::get, standbyStretches)) {
+            catchingUp = backlog;
+            backlog.read();
             failuresInARow = 0;
         } catch (DatabaseException e) {
             failedCatchUps.increment();
@@ -254,6 +260,7 @@ public final class SlotReader implements AutoCloseable {
     @Override
     public void close() {
         receiver.interrupt();
+        Optional.ofNullable(catchingUp).ifPresent(CatchUp::abort);
         links.close();
     }
 }

@@ -1,8 +1,12 @@
 package io.tidewater.postgres.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.base.UserError;
+import io.tidewater.postgres.tables.HashBound;
 import io.tidewater.postgres.tables.MirrorWriter;
 import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.PartitionFilter;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -21,14 +25,17 @@ import io.tidewater.table.vector.LongVector;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A table's rows as they were before the transaction in hand. The stream waits while they are read. */
 public final class StoredRows {
     /** So many rows are passed on before their upload is awaited, which bounds the memory that they take. */
     private static final long ROWS_PER_WAIT = 1 << 20;
 
-    /** Past this, a table that outweighs the one that it joins is better copied with it, while the stream goes on. */
+    /** Past this, a table is better read from the source, while the stream goes on. */
     private static final long MANY_ROWS = 10_000_000;
 
     private interface RowTest {
@@ -47,16 +54,80 @@ public final class StoredRows {
     }
 
     /** Like {@link #insert}, it returns false if it could not pass on every row, which leaves the table wrong. */
-    boolean delete(MirroredTable table, Filter rows) {
+    boolean delete(MirroredTable table, PartitionFilter.Share share) {
         TableSchema schema = table.schema();
-        if (schema.hasRowId() && !mirrorWriter.indexesRows(table)) {
-            return all(mirror(), table, schema.keyColumnIds(), rows, (columns, row) -> {
-                mirrorWriter.delete(schema, ((LongVector) columns.getFirst()).get(row));
-                return true;
-            });
+        boolean byRowId = isKnownByRowId(table);
+        List<Integer> naming = schema.hasRowId() && !byRowId ? idsOf(schema.sourceColumns()) : schema.keyColumnIds();
+        List<Integer> read = Stream.concat(
+                        naming.stream(), share.hashes().stream().flatMap(it -> it.columnIds().stream()))
+                .distinct()
+                .toList();
+        RowTest deletion = deleting(table, read);
+        return all(mirror(), table, read, share.filter(), (columns, row) -> {
+            for (HashBound hash : share.hashes()) {
+                if (!hash.holds(id -> columns.get(read.indexOf(id)).value(row))) {
+                    return true;
+                }
+            }
+            return deletion.passes(columns, row);
+        });
+    }
+
+    /**
+     * Passes rows on again under their enums' present labels.
+     *
+     * @param moves whether that changes what they are known by
+     */
+    boolean relabel(MirroredTable table, Filter rows, boolean moves) {
+        List<Integer> read = idsOf(table.schema().columns());
+        List<Map<Value, Value>> successors = table.source().columns().stream()
+                .map(column -> table.labels().successors(column, table.source()).entrySet().stream()
+                        .collect(Collectors.toMap(it -> text(it.getKey()), it -> text(it.getValue()))))
+                .toList();
+        RowTest deletion = deleting(table, read);
+        RowTest renewal = passingOn(
+                table,
+                moves ? Operation.INSERT : Operation.UPDATE,
+                read,
+                (index, value) -> successors.get(index).getOrDefault(value, value));
+        return all(
+                mirror().filter(it -> rows(it, table) <= MANY_ROWS),
+                table,
+                read,
+                rows,
+                (columns, row) -> (!moves || deletion.passes(columns, row)) && renewal.passes(columns, row));
+    }
+
+    private static Value text(String text) {
+        return new Value.OfBytes(text.getBytes(UTF_8));
+    }
+
+    private boolean isKnownByRowId(MirroredTable table) {
+        return table.schema().hasRowId() && !mirrorWriter.indexesRows(table);
+    }
+
+    private RowTest deleting(MirroredTable table, List<Integer> given) {
+        TableSchema schema = table.schema();
+        if (!isKnownByRowId(table)) {
+            List<Integer> naming = schema.hasRowId()
+                    ? given
+                    : given.stream()
+                            .map(id -> schema.keyColumnIds().contains(id) ? id : 0)
+                            .toList();
+            return passingOn(table, Operation.DELETE, naming, (_, value) -> value);
         }
-        List<Integer> read = schema.hasRowId() ? idsOf(schema.sourceColumns()) : schema.keyColumnIds();
-        return all(mirror(), table, read, rows, passingOn(table, Operation.DELETE, read));
+        int place = given.indexOf(TableSchema.ROW_ID.id());
+        return (columns, row) -> {
+            mirrorWriter.delete(schema, ((LongVector) columns.get(place)).get(row));
+            return true;
+        };
+    }
+
+    /** Whether an attached table is best read from the mirror. Without a key, the other way is to copy both. */
+    boolean isWorthMoving(MirroredTable from, MirroredTable into) {
+        return mirror().filter(it ->
+                        rows(it, from) <= Math.max(MANY_ROWS, into.schema().hasRowId() ? rows(it, into) : 0))
+                .isPresent();
     }
 
     /** Gives one table all rows of another, whose columns have the same names. */
@@ -73,8 +144,12 @@ public final class StoredRows {
         if (read.size() < wanted.size()) {
             return false;
         }
-        Optional<Snapshot> mirror = mirror().filter(it -> rows(it, from) <= Math.max(MANY_ROWS, rows(it, into)));
-        return all(mirror, from, idsOf(read), Filter.TRUE, passingOn(into, Operation.INSERT, idsOf(wanted)));
+        return all(
+                mirror(),
+                from,
+                idsOf(read),
+                Filter.TRUE,
+                passingOn(into, Operation.INSERT, idsOf(wanted), (_, value) -> value));
     }
 
     /** @param limits by the id of a column of text, its new length in characters */
@@ -91,7 +166,8 @@ public final class StoredRows {
     }
 
     /** @param given the table's columns that the values are for; the others are null */
-    private RowTest passingOn(MirroredTable table, Operation operation, List<Integer> given) {
+    private RowTest passingOn(
+            MirroredTable table, Operation operation, List<Integer> given, BiFunction<Integer, Value, Value> byIndex) {
         TableSchema schema = table.schema();
         int[] places = schema.sourceColumns().stream()
                 .mapToInt(column -> given.indexOf(column.id()))
@@ -103,7 +179,9 @@ public final class StoredRows {
                 writer.add(
                         value == null
                                 ? null
-                                : Values.widen(value, schema.columns().get(i).type()));
+                                : Values.widen(
+                                        byIndex.apply(i, value),
+                                        schema.columns().get(i).type()));
             }
             if (schema.hasRowId()) {
                 writer.addLong(0);

@@ -3,31 +3,49 @@ package io.tidewater.postgres.stream;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.Slot;
 
-/** A copy of the mirror's slot that lasts as long as its connection. */
+/** A slot that lasts as long as its connection. */
 record TemporarySlot(Link link, String name) {
-    static TemporarySlot open(Link link) {
-        var slot = new TemporarySlot(link, link.one("SELECT '@mirror@_' || pg_backend_pid()", row -> row.getString(1)));
-        slot.copy(link.named("@mirror@"));
+    static TemporarySlot copyOf(Link link, String original) {
+        TemporarySlot slot = namedAfter(link);
+        slot.copy(original);
         return slot;
+    }
+
+    /** At the end of the log, once the transactions that are now writing have ended. */
+    static TemporarySlot create(Link link) {
+        TemporarySlot slot = namedAfter(link);
+        link.update("SELECT pg_create_logical_replication_slot(?::name, 'pgoutput', true)", slot.name);
+        return slot;
+    }
+
+    private static TemporarySlot namedAfter(Link link) {
+        return new TemporarySlot(link, link.one("SELECT '@mirror@_' || pg_backend_pid()", row -> row.getString(1)));
+    }
+
+    long confirmed() {
+        return position("confirmed_flush_lsn");
     }
 
     /** Takes the other's place in the log, and returns the point from which it will decode. */
     long moveTo(TemporarySlot other) {
-        link.update("SELECT pg_drop_replication_slot(?::name)", name);
+        drop();
         copy(other.name);
         return position("restart_lsn");
     }
 
-    /** Needs a replication connection, and fails if the slot is past the place. */
-    void skipTo(long place) {
-        if (position("confirmed_flush_lsn") == place) {
-            return;
-        }
-        LiveStream.confirmUnread(link, name, place);
-        Slot.advance(link, name, place);
-        checkState(position("confirmed_flush_lsn") == place, "The slot %s is not at %s", name, place);
+    /** Gives way to a slot at a later place, on a replication connection that has not been used. This one's is closed. */
+    TemporarySlot skippedTo(long place, Link unused) {
+        TemporarySlot next = copyOf(unused, name);
+        drop();
+        link.close();
+        LiveStream.skip(unused, next.name, place);
+        checkState(next.confirmed() == place, "The slot %s is not at %s", next.name, place);
+        return next;
+    }
+
+    private void drop() {
+        link.update("SELECT pg_drop_replication_slot(?::name)", name);
     }
 
     private void copy(String original) {

@@ -1,12 +1,18 @@
 package io.tidewater.postgres.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Sets;
 import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.EnumLabels;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.PartitionFilter;
+import io.tidewater.postgres.tables.SourceColumn;
 import io.tidewater.postgres.tables.SourceTable;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,12 +23,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Follows routine DDL without a new copy. A partition that is dropped, detached or truncated becomes deletes of its
- * rows, and a mirrored table that is attached becomes inserts. Both are read from the mirror as it was before the
- * transaction. That holds only for rows that the
- * transaction has left alone so far; in any doubt the table is copied again.
+ * rows, and a mirrored table that is attached becomes inserts. A renamed label becomes updates. All are read from the
+ * mirror as it was before the transaction. That holds only for rows that the transaction has left alone so far; in any
+ * doubt the table or its column is read from the source again.
  */
 public final class Upkeep {
     private final Catalog catalog;
@@ -41,6 +49,9 @@ public final class Upkeep {
     /** By oid, the tables that have lost their key. The next statement may well give it back, on another index. */
     private final Map<Long, Notice.Described> keyless = new LinkedHashMap<>();
 
+    /** By oid, the names of the columns that a rewrite has computed, until their table is described. */
+    private final Map<Long, Set<String>> recomputed = new HashMap<>();
+
     public Upkeep(Catalog catalog, StoredRows stored) {
         this.catalog = catalog;
         this.stored = stored;
@@ -57,6 +68,22 @@ public final class Upkeep {
 
     /** Brings the catalog up to date with what was put off. */
     void settle() {
+        settleDescriptions();
+        if (!recomputed.isEmpty()) {
+            recomputed.keySet().forEach(oid -> catalog.rowsChanged(oid, "it was rewritten, and not described"));
+            recomputed.clear();
+        }
+    }
+
+    void recomputed(Notice.Recomputed notice) {
+        settleDescriptions();
+        catalog.find(notice.oid())
+                .ifPresent(table -> recomputed
+                        .computeIfAbsent(table.source().oid(), _ -> new HashSet<>())
+                        .addAll(notice.columns()));
+    }
+
+    private void settleDescriptions() {
         settleDrops();
         if (!keyless.isEmpty()) {
             keyless.values().forEach(this::apply);
@@ -121,9 +148,14 @@ public final class Upkeep {
             return;
         }
         now.ifPresent(source -> known(notice).ifPresent(table -> checkLengths(table, source)));
-        List<MirroredTable> attached = attached(notice);
+        List<MirroredTable> attached = attached(notice).stream()
+                .filter(from -> known(notice)
+                        .filter(into -> stored.isWorthMoving(from, into))
+                        .isPresent())
+                .toList();
         Set<Long> filled = new HashSet<>();
         attached.forEach(table -> filled.addAll(table.source().leaves()));
+        Optional<MirroredTable> before = known(notice);
         catalog.describe(new Notice.Described(
                 notice.oid(),
                 notice.table(),
@@ -131,10 +163,64 @@ public final class Upkeep {
                 Sets.union(notice.emptyLeaves(), filled),
                 notice.locked()));
         writtenLeaves.addAll(filled);
+        before.ifPresent(old -> followValues(old, notice));
         known(notice)
                 .filter(table -> !catalog.isPending(table))
                 .filter(table -> !attached.stream().allMatch(from -> stored.insert(from, table)))
                 .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
+    }
+
+    /** Mends the values that DDL has changed in a table that is otherwise kept. */
+    private void followValues(MirroredTable before, Notice.Described notice) {
+        Set<String> rewritten = Objects.requireNonNullElse(recomputed.remove(notice.oid()), Set.of());
+        MirroredTable table = known(notice).filter(it -> it.id() == before.id()).orElse(null);
+        if (table == null) {
+            return;
+        }
+        boolean isEmpty = !catalog.isPending(table)
+                && notice.emptyLeaves().containsAll(table.source().leaves());
+        Set<SourceColumn> wrong = table.source().columns().stream()
+                .filter(column -> !isEmpty && rewritten.contains(column.name()))
+                .collect(Collectors.toCollection(HashSet::new));
+        Set<SourceColumn> respelled = before.labels().affected(before.source(), table.source());
+        if (!respelled.isEmpty() && !(wrong.isEmpty() && relabel(before, table, respelled))) {
+            wrong.addAll(respelled);
+        }
+        if (!wrong.isEmpty()) {
+            catalog.refill(
+                    table,
+                    wrong.stream().map(SourceColumn::number).collect(Collectors.toSet()),
+                    "DDL changed its values");
+        }
+    }
+
+    private boolean relabel(MirroredTable before, MirroredTable table, Set<SourceColumn> columns) {
+        List<Long> leaves = table.source().leaves();
+        MirroredTable found = asFound.getOrDefault(table.id(), before);
+        if (catalog.isPending(table)
+                || table.isPartial()
+                || !found.source().leaves().equals(leaves)
+                || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || emptiedLeaves.contains(leaf))
+                || columns.stream()
+                        .anyMatch(it -> !it.isEnum() || table.labels().isAmbiguous(it, table.source()))) {
+            return false;
+        }
+        // The labels as the mirror has them, which an earlier statement may have renamed already.
+        Filter rows = new Filter.Or(columns.stream()
+                .<Filter>map(column -> new Filter.In(
+                        table.columnOf(column).id(),
+                        EnumLabels.respelled(column, before.source(), table.source()).keySet().stream()
+                                .flatMap(oid -> Stream.ofNullable(
+                                        found.source().spellings().get(oid)))
+                                .<Value>map(label -> new Value.OfBytes(label.getBytes(UTF_8)))
+                                .toList()))
+                .toList());
+        boolean moves = table.schema().hasRowId()
+                || columns.stream().anyMatch(it -> table.source().key().contains(it.number()));
+        if (moves) {
+            writtenLeaves.addAll(leaves);
+        }
+        return stored.relabel(table, rows, moves);
     }
 
     /** The mirrored tables that have become partitions, and whose rows are as they were before this transaction. */
@@ -150,6 +236,11 @@ public final class Upkeep {
                         .source()
                         .leaves()
                         .equals(table.source().leaves()))
+                .filter(table -> !table.isPartial()
+                        && asFound.getOrDefault(table.id(), table)
+                                .source()
+                                .spellings()
+                                .equals(table.source().spellings()))
                 .filter(table -> table.source().leaves().stream()
                         .allMatch(leaf -> leaves.contains(leaf)
                                 && !writtenLeaves.contains(leaf)
@@ -179,7 +270,10 @@ public final class Upkeep {
                 && (catalog.isPending(table)
                         || table.source().leaves().stream().anyMatch(writtenLeaves::contains)
                         || !stored.fitWithin(table, limits))) {
-            catalog.copyAgain(table, "its text may have been cut");
+            catalog.refill(
+                    table,
+                    limits.keySet().stream().map(Column::place).collect(Collectors.toSet()),
+                    "its text may have been cut");
         }
     }
 
@@ -210,7 +304,8 @@ public final class Upkeep {
         if (leaves.isEmpty()) {
             return true;
         }
-        if (catalog.isPending(table) || leaves.stream().anyMatch(writtenLeaves::contains)) {
+        if (catalog.isPending(table)
+                || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
             return false;
         }
         // A partition that came since was empty, or the table would be pending.
@@ -221,7 +316,8 @@ public final class Upkeep {
         if (filled.isEmpty()) {
             return true;
         }
-        Optional<Filter> rows = PartitionFilter.of(found, filled);
-        return rows.isPresent() && stored.delete(table, rows.get());
+        return PartitionFilter.of(found, filled)
+                .filter(shares -> shares.stream().allMatch(share -> stored.delete(table, share)))
+                .isPresent();
     }
 }

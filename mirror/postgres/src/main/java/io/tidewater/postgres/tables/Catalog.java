@@ -1,9 +1,13 @@
 package io.tidewater.postgres.tables;
 
+import io.tidewater.base.Json;
+import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceView;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * The mirrored tables at the current place in the log. It turns notices into changes of the mirror's schema.
  *
  * <p>A table that does not start empty is pending until it has been copied. Whatever
- * makes the stored rows wrong replaces the table with a pending one.
+ * makes the stored rows wrong replaces the table with a pending one, unless it can be mended by a {@link Refill}.
  */
 public final class Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
@@ -49,12 +53,14 @@ public final class Catalog {
     private final MirrorWriter mirrorWriter;
     private final Map<Long, MirroredTable> byOid = new HashMap<>();
     private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
-    private final NavigableMap<Integer, MirroredTable> pending = new TreeMap<>();
+    private final Set<Integer> pending = new HashSet<>();
+    private final NavigableMap<Integer, MirroredTable> unfinished = new TreeMap<>();
 
     /** The ids under which open transactions have passed on rows of the tables that they create. */
     private final Map<SourceTable, Integer> reservedIds = new HashMap<>();
 
     private Attributes database;
+    private boolean describedDatabase;
     private int nextId;
     private long revision;
 
@@ -66,7 +72,7 @@ public final class Catalog {
     }
 
     public Stored stored() {
-        return new Stored(nextId, List.copyOf(byOid.values()), database, Optional.of(Set.copyOf(pending.keySet())));
+        return new Stored(nextId, List.copyOf(byOid.values()), database, Optional.of(Set.copyOf(pending)));
     }
 
     /** Rises whenever {@link #stored} changes. */
@@ -87,12 +93,16 @@ public final class Catalog {
     /** What {@link #describe} is likely to make of a table once the notice commits, unless it will need a copy. */
     public Optional<MirroredTable> foresee(@Nullable MirroredTable known, Notice.Described notice) {
         return notice.table().flatMap(now -> {
+            if (known != null && !known.labels().affected(known.source(), now).isEmpty()) {
+                return Optional.empty();
+            }
             Optional<MirroredTable> altered = Optional.ofNullable(known).flatMap(it -> it.altered(now, notice));
             if (altered.isPresent() || !notice.emptyLeaves().containsAll(now.leaves())) {
                 return altered;
             }
             int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
-            return Optional.of(MirroredTable.create(id, now, true, known == null ? Set.of() : known.textColumns()));
+            return Optional.of(MirroredTable.create(id, now, true, known == null ? Set.of() : known.textColumns())
+                    .succeeding(known));
         });
     }
 
@@ -100,19 +110,35 @@ public final class Catalog {
         reservedIds.clear();
     }
 
-    /** The tables that await their copy, by id. */
-    public NavigableMap<Integer, MirroredTable> pending() {
-        return Collections.unmodifiableNavigableMap(pending);
+    /** The tables that await their copy, that of a partition or a refill, by id. */
+    public NavigableMap<Integer, MirroredTable> unfinished() {
+        return Collections.unmodifiableNavigableMap(unfinished);
     }
 
     public boolean isPending(MirroredTable table) {
-        return pending.containsKey(table.id());
+        return pending.contains(table.id());
     }
 
     public void markCopied(MirroredTable table) {
-        pending.remove(table.id());
-        revision++;
-        mirrorWriter.setCopying(table, false);
+        if (isPending(table)) {
+            pending.remove(table.id());
+            unfinished.remove(table.id());
+            revision++;
+            mirrorWriter.setCopying(table, false);
+        } else {
+            mirrorWriter.noteCopied(table.id());
+            redefine(table, table.lacking().isEmpty() ? table.refilled() : table.withFirstGroupCopied());
+        }
+    }
+
+    /** The values of these columns changed without row events. */
+    public void refill(MirroredTable table, Set<Integer> columnNumbers, String reason) {
+        if (isPending(table) || !table.canRefill(columnNumbers)) {
+            copyAgain(table, reason);
+        } else {
+            LOG.info("Reading {} again for its columns {}: {}", table.source(), columnNumbers, reason);
+            redefine(table, table.awaitingRefill(columnNumbers));
+        }
     }
 
     public void describe(Notice.Described notice) {
@@ -123,7 +149,7 @@ public final class Catalog {
                 drop(known);
             }
         } else if (known == null) {
-            create(now, notice.emptyLeaves().containsAll(now.leaves()), Set.of());
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), Set.of(), null);
         } else if (!now.equals(known.source())) {
             alter(known, now, notice);
         }
@@ -132,27 +158,51 @@ public final class Catalog {
     private void alter(MirroredTable known, SourceTable now, Notice.Described notice) {
         // Rows that are being copied, or are indexed by their content, depend on the columns staying as they are.
         boolean rigid = isPending(known) || mirrorWriter.indexesRows(known);
-        Optional<MirroredTable> altered = known.altered(now, notice).filter(it -> !rigid || it.hasShapeOf(known));
+        Optional<MirroredTable> altered =
+                known.altered(now, notice).filter(it -> !rigid || (it.hasShapeOf(known) && !it.isPartial()));
         if (altered.isEmpty()) {
             LOG.info("Copying {} again: DDL changed its rows", now);
             drop(known);
-            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumns());
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumns(), known);
             return;
         }
+        redefine(known, altered.get());
+    }
+
+    private void redefine(MirroredTable known, MirroredTable now) {
         boolean wasPending = isPending(known);
         remove(known);
-        put(altered.get(), wasPending);
-        if (altered.get().schema().version() != known.schema().version()) {
-            mirrorWriter.define(altered.get());
+        put(now, wasPending);
+        if (now.schema().version() != known.schema().version()) {
+            mirrorWriter.define(now);
         }
     }
 
     public void learn(Notice.Learned notice) {
-        Attributes now = database.withTopic(notice.topic(), notice.attributes());
+        describeDatabase(database.withTopic(notice.topic(), notice.attributes()));
+    }
+
+    public void learn(Notice.View notice) {
+        Optional<SourceView> known = SourceView.find(database, notice.oid());
+        if (known.isPresent() || !notice.keepsDefinition()) {
+            Optional<SourceView> now = notice.heading()
+                    .map(heading -> new SourceView(
+                            known.map(SourceView::id).orElseGet(() -> nextId++),
+                            notice.oid(),
+                            heading,
+                            notice.keepsDefinition() ? known.flatMap(SourceView::definition) : notice.definition()));
+            describeDatabase(database.with(SourceView.attributeName(notice.oid()), now.map(Json::text)));
+        }
+    }
+
+    /** The first change says everything, in case the mirror has attributes that this catalog never knew. */
+    private void describeDatabase(Attributes now) {
         if (!now.equals(database)) {
+            mirrorWriter.describeDatabase(
+                    describedDatabase ? AttributeChange.between(database, now) : AttributeChange.replacingAll(now));
+            describedDatabase = true;
             database = now;
             revision++;
-            mirrorWriter.describeDatabase(now);
         }
     }
 
@@ -178,11 +228,8 @@ public final class Catalog {
 
     /** Their rows are the caller's concern. Returns what is left. */
     public MirroredTable removePartitions(MirroredTable table, Set<Long> oids) {
-        var rest = new MirroredTable(
-                table.source().without(oids), table.schema(), table.startedEmpty(), table.textColumns());
-        boolean wasPending = isPending(table);
-        remove(table);
-        put(rest, wasPending);
+        MirroredTable rest = table.without(oids);
+        redefine(table, rest);
         return rest;
     }
 
@@ -201,20 +248,22 @@ public final class Catalog {
         replace(table, String.valueOf(unfit.getMessage()), textColumns);
     }
 
-    /** Forgets every table, so that each is copied when it is described again. */
+    /** Forgets every view and every table, so that each is copied when it is described again. */
     public void dropAll() {
         List.copyOf(byOid.values()).forEach(this::drop);
+        describeDatabase(database.withTopic(SourceView.TOPIC, Attributes.NONE));
     }
 
     private void replace(MirroredTable table, String reason, Set<Integer> textColumns) {
         LOG.info("Copying {} again: {}", table.source(), reason);
         drop(table);
-        create(table.source(), false, textColumns);
+        create(table.source(), false, textColumns, table);
     }
 
-    private void create(SourceTable source, boolean empty, Set<Integer> textColumns) {
+    private void create(SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
         Integer reserved = empty ? reservedIds.remove(source) : null;
-        MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns);
+        MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
+                .succeeding(earlier);
         put(table, !empty);
         mirrorWriter.define(table);
         if (!empty) {
@@ -232,7 +281,10 @@ public final class Catalog {
         byOid.put(table.source().oid(), table);
         table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table));
         if (awaitsCopy) {
-            pending.put(table.id(), table);
+            pending.add(table.id());
+        }
+        if (awaitsCopy || table.isPartial()) {
+            unfinished.put(table.id(), table);
         }
     }
 
@@ -244,5 +296,6 @@ public final class Catalog {
                 .leaves()
                 .forEach(leaf -> byLeaf.computeIfPresent(leaf, (_, owner) -> owner.id() == table.id() ? null : owner));
         pending.remove(table.id());
+        unfinished.remove(table.id());
     }
 }

@@ -5,10 +5,13 @@ import io.tidewater.capture.ChangeSink;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
-import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -32,7 +35,15 @@ public final class MirrorWriter {
     /** The tables whose copied rows may await the next commit. */
     private final Set<Integer> unsettled = new HashSet<>();
 
+    private final Map<Integer, Watcher> watchers = new HashMap<>();
     private long nextRowId;
+
+    /** Is told of every change to a table with a key. */
+    public interface Watcher {
+        void changed(MirroredTable table, byte[] row, int offset);
+
+        void truncated();
+    }
 
     public MirrorWriter(ChangeSink sink, RowIndex index, OmittedValues omittedValues, long nextRowId) {
         this.omittedValues = omittedValues;
@@ -62,6 +73,10 @@ public final class MirrorWriter {
             if (operation != Operation.DELETE && omittedValues.tracks(table)) {
                 omittedValues.note(schema, row, offset, length);
             }
+            Watcher watcher = watchers.isEmpty() ? null : watchers.get(table.id());
+            if (watcher != null) {
+                watcher.changed(table, row, offset);
+            }
             sink.row(transaction, schema, operation, row, offset, length);
             return true;
         }
@@ -83,7 +98,8 @@ public final class MirrorWriter {
      * so a short one need not be noted for {@link OmittedValues}.
      */
     public void rowUnderNewKey(MirroredTable table, byte[] row, int offset, int length) {
-        if (length < LARGE_ROW_BYTES) {
+        if (length < LARGE_ROW_BYTES
+                && table.lacking().isEmpty()) { // An attached partition's keys may have been here before.
             sink.row(TRANSACTION, table.schema(), Operation.INSERT, row, offset, length);
         } else {
             row(table, Operation.INSERT, row, offset, length);
@@ -102,7 +118,16 @@ public final class MirrorWriter {
         sink.row(TRANSACTION, schema, Operation.DELETE, deletion.buffer(), 0, deletion.length());
     }
 
+    public void watch(int tableId, Watcher watcher) {
+        watchers.put(tableId, watcher);
+    }
+
+    public void unwatch(int tableId) {
+        watchers.remove(tableId);
+    }
+
     public void truncate(MirroredTable table) {
+        Optional.ofNullable(watchers.get(table.id())).ifPresent(Watcher::truncated);
         index.clear(table);
         sink.truncate(TRANSACTION, table.schema());
     }
@@ -132,7 +157,10 @@ public final class MirrorWriter {
         }
 
         public boolean accepts(MirroredTable table) {
-            return !index.covers(table) && !omittedValues.tracks(table) && !unsettled.contains(table.id());
+            return !index.covers(table)
+                    && !omittedValues.tracks(table)
+                    && !unsettled.contains(table.id())
+                    && !table.isPartial();
         }
 
         /** Only inserts, if the table has no key. */
@@ -171,12 +199,17 @@ public final class MirrorWriter {
         return index.covers(table);
     }
 
+    /** Rows that its copy has passed on may await the next commit. */
+    void noteCopied(int tableId) {
+        unsettled.add(tableId);
+    }
+
     void define(MirroredTable table) {
         sink.defineTable(TRANSACTION, table.schema());
     }
 
-    void describeDatabase(Attributes attributes) {
-        sink.describeDatabase(TRANSACTION, attributes);
+    void describeDatabase(AttributeChange change) {
+        sink.describeDatabase(TRANSACTION, change);
     }
 
     void setCopying(MirroredTable table, boolean copying) {

@@ -1,16 +1,23 @@
 package io.tidewater.postgres.tables;
 
+import com.google.common.collect.Sets;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgType;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.filter.Gap;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.Values;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,21 +30,134 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startedEmpty whether it was empty when it appeared, so that it needs no copy
  * @param textColumns columns that are held as text because they had a value that their own type cannot hold here
+ * @param lacking the leaves that came with rows and have yet to be copied, in groups as they were attached
  */
-public record MirroredTable(SourceTable source, TableSchema schema, boolean startedEmpty, Set<Integer> textColumns) {
+public record MirroredTable(
+        SourceTable source,
+        TableSchema schema,
+        boolean startedEmpty,
+        Set<Integer> textColumns,
+        EnumLabels labels,
+        List<Set<Long>> lacking) {
     private static final Set<ColumnType.Kind> STRINGS = EnumSet.of(ColumnType.Kind.TEXT, ColumnType.Kind.VARCHAR);
     private static final List<ColumnType.Kind> INTEGERS =
             List.of(ColumnType.Kind.SMALLINT, ColumnType.Kind.INTEGER, ColumnType.Kind.BIGINT);
+
+    public MirroredTable {
+        labels = Objects.requireNonNullElse(labels, EnumLabels.NONE);
+        lacking = Objects.requireNonNullElse(lacking, List.of());
+    }
 
     public static MirroredTable create(int id, SourceTable source, boolean startedEmpty, Set<Integer> textColumns) {
         List<Column> columns = source.columns().stream()
                 .map(column -> column(column, textColumns))
                 .toList();
-        return new MirroredTable(source, schema(id, 1, source, columns), startedEmpty, textColumns);
+        return new MirroredTable(
+                source,
+                schema(id, 1, source, columns, source.attributes()),
+                startedEmpty,
+                textColumns,
+                EnumLabels.NONE,
+                List.of());
     }
 
     public int id() {
         return schema.id();
+    }
+
+    /** The mirror's column for one of the source's. */
+    public Column columnOf(SourceColumn column) {
+        return schema.columns().stream()
+                .filter(it -> Column.place(it.id()) == column.number())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The version at which a column last came to await a {@link Refill}, or zero if none does. */
+    public int lastRewritten() {
+        return schema.columns().stream()
+                .flatMap(column -> Refill.since(column).stream())
+                .reduce(0, Math::max);
+    }
+
+    /** Whether its rows can be found again by their key once these columns have other values. */
+    boolean canRefill(Set<Integer> columnNumbers) {
+        return !schema.hasRowId() && lacking.isEmpty() && Collections.disjoint(source.key(), columnNumbers);
+    }
+
+    MirroredTable awaitingRefill(Set<Integer> columnNumbers) {
+        List<Column> columns = schema.columns().stream()
+                .map(it -> columnNumbers.contains(Column.place(it.id())) ? Refill.marked(it, schema.version() + 1) : it)
+                .toList();
+        return with(source, columns, labels.without(columnNumbers));
+    }
+
+    MirroredTable refilled() {
+        return with(
+                source,
+                source.columns().stream()
+                        .map(it -> Refill.cleared(columnOf(it), !it.notNull()))
+                        .toList(),
+                labels);
+    }
+
+    MirroredTable without(Set<Long> partitions) {
+        return new MirroredTable(source.without(partitions), schema, startedEmpty, textColumns, labels, lacking);
+    }
+
+    /** Whether this leaf's rows have yet to be copied. */
+    public boolean lacks(long leaf) {
+        return !lacking.isEmpty() && lacking.stream().anyMatch(group -> group.contains(leaf));
+    }
+
+    /** This new table in the place of an earlier incarnation, whose grants it keeps. */
+    MirroredTable succeeding(@Nullable MirroredTable earlier) {
+        if (earlier == null) {
+            return this;
+        }
+        Attributes attributes = schema.attributes()
+                .with(Grants.FIRST_ID, Optional.of(Integer.toString(Grants.firstId(earlier.schema))));
+        return new MirroredTable(
+                source,
+                schema(id(), schema.version(), source, schema.sourceColumns(), attributes),
+                startedEmpty,
+                textColumns,
+                labels,
+                lacking);
+    }
+
+    /** Whether some columns or partitions have yet to be read from the source. */
+    public boolean isPartial() {
+        return !lacking.isEmpty() || lastRewritten() > 0;
+    }
+
+    MirroredTable withFirstGroupCopied() {
+        return with(source, schema.sourceColumns(), labels, lacking.subList(1, lacking.size()));
+    }
+
+    private MirroredTable with(SourceTable now, List<Column> columns, EnumLabels nowLabels) {
+        return with(now, columns, nowLabels, lacking);
+    }
+
+    private MirroredTable with(
+            SourceTable now, List<Column> columns, EnumLabels nowLabels, List<Set<Long>> nowLacking) {
+        var draft = new MirroredTable(
+                now, schema(id(), 0, now, columns, now.attributes()), false, textColumns, nowLabels, List.of());
+        Attributes attributes = Gap.listedIn(
+                now.attributes().with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
+                nowLacking.stream()
+                        .flatMap(Set::stream)
+                        .sorted()
+                        .map(leaf -> PartitionFilter.gapOf(draft, leaf))
+                        .toList());
+        boolean same = schema(id(), schema.version(), now, columns, attributes).equals(schema);
+        return new MirroredTable(
+                now,
+                same ? schema : schema(id(), schema.version() + 1, now, columns, attributes),
+                startedEmpty,
+                textColumns,
+                nowLabels,
+                List.copyOf(nowLacking));
     }
 
     /** Whether the mirror can read all its columns from their binary form. */
@@ -49,7 +169,9 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
     public ValueDecoder[] decoders() {
         return IntStream.range(0, source.columns().size())
                 .mapToObj(i -> new ValueDecoder(
-                        source.columns().get(i), schema.columns().get(i).type()))
+                        source.columns().get(i),
+                        schema.columns().get(i).type(),
+                        labels.successors(source.columns().get(i), source)))
                 .toArray(ValueDecoder[]::new);
     }
 
@@ -75,29 +197,27 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
                 schema.keyColumnIds());
     }
 
-    /** The table after DDL, or empty if its stored rows no longer say what the source's do. */
+    /** The table after DDL, or empty if it needs a new copy. Values that are spelled differently are the caller's concern. */
     Optional<MirroredTable> altered(SourceTable now, Notice.Described notice) {
+        Set<Long> filled = Set.copyOf(Sets.difference(
+                Set.copyOf(now.leaves()), Sets.union(Set.copyOf(source.leaves()), notice.emptyLeaves())));
         boolean sameRows = now.key().equals(source.key())
                 && now.leaves().containsAll(source.leaves())
-                && now.leaves().stream()
-                        .allMatch(leaf -> source.leaves().contains(leaf)
-                                || notice.emptyLeaves().contains(leaf))
-                && source.spellings().entrySet().stream()
-                        .allMatch(old -> now.spellings()
-                                .getOrDefault(old.getKey(), old.getValue())
-                                .equals(old.getValue()));
+                && (filled.isEmpty() || !schema.hasRowId());
         List<Column> columns = now.columns().stream()
-                .flatMap(column -> alteredColumn(column, notice.defaults().get(column.name())).stream())
+                .flatMap(column -> alteredColumn(column, notice.defaults().get(column.name()))
+                        .or(() -> notice.emptyLeaves().containsAll(now.leaves()) ? Optional.empty() : retyped(column))
+                        .stream())
                 .toList();
         if (!sameRows || columns.size() < now.columns().size()) {
             return Optional.empty();
         }
-        TableSchema altered = schema(id(), schema.version(), now, columns);
-        return Optional.of(new MirroredTable(
-                now,
-                altered.equals(schema) ? schema : schema(id(), schema.version() + 1, now, columns),
-                startedEmpty,
-                textColumns));
+        List<Set<Long>> nowLacking = filled.isEmpty()
+                ? lacking
+                : Stream.concat(lacking.stream(), Stream.of(filled)).toList();
+        // Rows that are being copied depend on the columns staying as they are.
+        return Optional.of(with(now, columns, labels.after(source, now), nowLacking))
+                .filter(it -> nowLacking.isEmpty() || (it.hasShapeOf(this) && it.lastRewritten() == 0));
     }
 
     private Optional<Column> alteredColumn(SourceColumn now, @Nullable String defaultText) {
@@ -107,7 +227,7 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
             // A column that existed unmirrored has values that the mirror never saw.
             return now.number() <= source.lastColumnNumber() ? Optional.empty() : added(now, fresh, defaultText);
         }
-        Column old = schema.columns().get(schema.indexOf(now.number()));
+        Column old = columnOf(now);
         boolean sameType = before.get().type() == now.type() && before.get().typmod() == now.typmod();
         if (!sameType
                 && !(old.type().equals(fresh.type())
@@ -117,13 +237,30 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
         }
         // The same type may have a new name, or new labels.
         ColumnType type = fresh.type();
-        return Optional.of(new Column(
+        var kept = new Column(
                 old.id(),
                 now.name(),
                 type,
                 fresh.nullable(),
                 old.initialDefault().map(value -> Values.widen(value, type)),
-                fresh.attributes()));
+                fresh.attributes());
+        return Optional.of(
+                Refill.since(old).map(since -> Refill.marked(kept, since)).orElse(kept));
+    }
+
+    /** Stored values cannot be read under the new type, so the column starts over under another id. */
+    private Optional<Column> retyped(SourceColumn now) {
+        Column fresh = column(now, textColumns);
+        return source.column(now.number())
+                .filter(_ -> canRefill(Set.of(now.number())))
+                .map(before -> new Column(
+                        columnOf(before).id() + Column.ID_STEP,
+                        now.name(),
+                        fresh.type(),
+                        true,
+                        Optional.empty(),
+                        fresh.attributes()))
+                .map(column -> Refill.marked(column, schema.version() + 1));
     }
 
     private static Optional<Column> added(SourceColumn source, Column column, @Nullable String defaultText) {
@@ -137,14 +274,14 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
         }
     }
 
-    /** By the number of a column of text, the length that it is now limited to, if that is less than before. */
+    /** By the id of a column of text, the length that it is now limited to, if that is less than before. */
     public Map<Integer, Integer> newLengthLimits(SourceTable now) {
         return now.columns().stream()
                 .filter(column -> source.column(column.number())
                         .map(SourceColumn::mirrorType)
                         .filter(old -> STRINGS.contains(old.kind()) && lengthOf(column.mirrorType()) < lengthOf(old))
                         .isPresent())
-                .collect(Collectors.toMap(SourceColumn::number, column -> lengthOf(column.mirrorType())));
+                .collect(Collectors.toMap(column -> columnOf(column).id(), column -> lengthOf(column.mirrorType())));
     }
 
     private static int lengthOf(ColumnType type) {
@@ -179,7 +316,8 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
                 source.number(), source.name(), type, !source.notNull(), Optional.empty(), source.attributes());
     }
 
-    private static TableSchema schema(int id, int version, SourceTable source, List<Column> columns) {
+    private static TableSchema schema(
+            int id, int version, SourceTable source, List<Column> columns, Attributes attributes) {
         boolean keyless = source.key().isEmpty();
         return new TableSchema(
                 id,
@@ -191,6 +329,6 @@ public record MirroredTable(SourceTable source, TableSchema schema, boolean star
                                 .toList()
                         : columns,
                 keyless ? List.of(TableSchema.ROW_ID.id()) : source.key(),
-                source.attributes());
+                attributes);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.postgres.tables;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceView;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,9 +14,11 @@ import java.util.Set;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Notice.Described.class, name = "described"),
     @JsonSubTypes.Type(value = Notice.Rewritten.class, name = "rewritten"),
+    @JsonSubTypes.Type(value = Notice.Recomputed.class, name = "recomputed"),
     @JsonSubTypes.Type(value = Notice.Doubted.class, name = "doubted"),
     @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
     @JsonSubTypes.Type(value = Notice.Learned.class, name = "learned"),
+    @JsonSubTypes.Type(value = Notice.View.class, name = "view"),
     @JsonSubTypes.Type(value = Notice.Hiding.class, name = "hiding"),
     @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
     @JsonSubTypes.Type(value = Notice.Tick.class, name = "tick")
@@ -42,6 +45,9 @@ public sealed interface Notice {
     /** The values in a table or partition may have changed without row events. */
     record Rewritten(long oid) implements Notice {}
 
+    /** The same for the named columns only. The table's description follows. */
+    record Recomputed(long oid, Set<String> columns) implements Notice {}
+
     /** A transaction that may not see the newest catalog has changed the table, so it should be described afresh. */
     record Doubted(long oid) implements Notice {}
 
@@ -50,6 +56,17 @@ public sealed interface Notice {
 
     /** One topic of the database's attributes is now this. */
     record Learned(String topic, Attributes attributes) implements Notice {}
+
+    /**
+     * @param heading empty if the relation is not a mirrored view
+     * @param keepsDefinition whether the one that the mirror has still holds
+     */
+    record View(
+            long oid,
+            Optional<SourceView.Heading> heading,
+            Optional<SourceView.Definition> definition,
+            boolean keepsDefinition)
+            implements Notice {}
 
     /** A relation that is not mirrored has just come to share its name with a table. */
     record Hiding(String namespace, String name) implements Notice {}

@@ -1,10 +1,16 @@
 package io.tidewater.postgres.tables;
 
+import com.google.common.collect.Maps;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.Gap;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,13 +18,16 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the bounds of partitions into a condition that exactly their rows pass. */
 public final class PartitionFilter {
     private static final String DEFAULT = "DEFAULT";
     private static final String LIST = "FOR VALUES IN";
     private static final String RANGE = "FOR VALUES FROM";
+    private static final String HASH = "FOR VALUES WITH";
     private static final Pattern WORD = Pattern.compile("'(?:[^']++|'')*+'|[^,() ]+");
 
     /** The mirror orders these as PostgreSQL does. Text follows a collation, and an enum its labels. */
@@ -26,6 +35,9 @@ public final class PartitionFilter {
             EnumSet.of(ColumnType.Kind.TEXT, ColumnType.Kind.VARCHAR, ColumnType.Kind.JSON, ColumnType.Kind.OTHER));
 
     private static final class Unknowable extends RuntimeException {}
+
+    /** The rows that pass the filter and lie in all the hash partitions. */
+    public record Share(Filter filter, List<HashBound> hashes) {}
 
     private final MirroredTable table;
     private final Set<Long> leaves;
@@ -37,8 +49,8 @@ public final class PartitionFilter {
         this.children = table.source().partitions().stream().collect(Collectors.groupingBy(Partition::parent));
     }
 
-    /** Empty if the mirror cannot tell these leaves' rows from the others, as with a hash or an expression. */
-    public static Optional<Filter> of(MirroredTable table, Set<Long> chosen) {
+    /** No two shares have a row in common. Empty if the mirror cannot tell these leaves' rows from the others, as with an expression. */
+    public static Optional<List<Share>> of(MirroredTable table, Set<Long> chosen) {
         var filter = new PartitionFilter(table);
         long root = table.source().oid();
         try {
@@ -51,15 +63,74 @@ public final class PartitionFilter {
         }
     }
 
-    /** For the rows of one table or partition. */
-    private Filter within(long parent, Set<Long> chosen) {
-        if (leavesUnder(parent).allMatch(chosen::contains)) {
-            return Filter.TRUE;
+    /** What the bounds of a leaf and of its ancestors tell of its rows. */
+    static Gap gapOf(MirroredTable table, long leaf) {
+        var filter = new PartitionFilter(table);
+        Map<Long, Partition> byOid = Maps.uniqueIndex(table.source().partitions(), Partition::oid);
+        List<Filter.Range> ranges = new ArrayList<>();
+        for (Partition level = byOid.get(leaf); level != null; level = byOid.get(level.parent())) {
+            filter.hull(level).ifPresent(ranges::add);
         }
-        return new Filter.Or(childrenOf(parent).stream()
-                .filter(child -> leavesUnder(child.oid()).anyMatch(chosen::contains))
-                .map(child -> Filter.and(inside(child), within(child.oid(), chosen)))
-                .toList());
+        return new Gap(ranges);
+    }
+
+    /** Of the first column that its parent is partitioned by. */
+    private Optional<Filter.Range> hull(Partition partition) {
+        try {
+            if (partition.bound().startsWith(RANGE)) {
+                return Optional.of(new Filter.Range(
+                        idsOf(partition, ORDERED).getFirst(),
+                        boundAt(partition, from(partition), true),
+                        boundAt(partition, to(partition), partition.columns().size() > 1)));
+            }
+            if (partition.bound().startsWith(LIST) && !listsNull(partition)) {
+                Column column = storedOf(partition, 0);
+                ValueOrder order = ValueOrder.of(column.type());
+                return Optional.of(new Filter.Range(
+                        column.id(),
+                        new Filter.Bound(Collections.min(listed(partition), order), true),
+                        new Filter.Bound(Collections.max(listed(partition), order), true)));
+            }
+            return Optional.empty();
+        } catch (Unknowable | UnfitValueException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Filter.@Nullable Bound boundAt(Partition partition, List<String> end, boolean inclusive) {
+        return end.getFirst().matches("M(IN|AX)VALUE")
+                ? null
+                : new Filter.Bound(value(partition, 0, end.getFirst()), inclusive);
+    }
+
+    /** For the rows of one table or partition. */
+    private List<Share> within(long parent, Set<Long> chosen) {
+        if (leavesUnder(parent).allMatch(chosen::contains)) {
+            return List.of(new Share(Filter.TRUE, List.of()));
+        }
+        Map<List<HashBound>, List<Filter>> byHashes = new LinkedHashMap<>();
+        for (Partition child : childrenOf(parent)) {
+            if (leavesUnder(child.oid()).anyMatch(chosen::contains)) {
+                boolean hashed = child.bound().startsWith(HASH);
+                for (Share share : within(child.oid(), chosen)) {
+                    List<HashBound> hashes = hashed
+                            ? Stream.concat(Stream.of(hashOf(child)), share.hashes().stream())
+                                    .toList()
+                            : share.hashes();
+                    byHashes.computeIfAbsent(hashes, _ -> new ArrayList<>())
+                            .add(hashed ? share.filter() : Filter.and(inside(child), share.filter()));
+                }
+            }
+        }
+        return byHashes.entrySet().stream()
+                .map(it -> new Share(new Filter.Or(it.getValue()), it.getKey()))
+                .toList();
+    }
+
+    private HashBound hashOf(Partition partition) {
+        List<String> words = words(partition, HASH); // modulus M remainder R
+        return new HashBound(
+                idsOf(partition, HashBound.HASHED), Long.parseLong(words.get(1)), Long.parseLong(words.get(3)));
     }
 
     private Stream<Long> leavesUnder(long oid) {
@@ -73,7 +144,6 @@ public final class PartitionFilter {
     }
 
     private Filter inside(Partition partition) {
-        int column = partition.column();
         if (partition.bound().equals(DEFAULT)) {
             return new Filter.And(childrenOf(partition.parent()).stream()
                     .filter(sibling -> !sibling.equals(partition))
@@ -81,56 +151,75 @@ public final class PartitionFilter {
                     .toList());
         }
         if (partition.bound().startsWith(LIST)) {
+            int column = storedOf(partition, 0).id();
             Filter listed = new Filter.In(column, listed(partition));
             return listsNull(partition) ? Filter.or(listed, new Filter.IsNull(column)) : listed;
         }
-        Ends ends = ends(partition);
-        return new Filter.Range(
-                column,
-                ends.from().map(value -> new Filter.Bound(value, true)).orElse(null),
-                ends.to().map(value -> new Filter.Bound(value, false)).orElse(null));
+        List<Filter> terms = new ArrayList<>();
+        idsOf(partition, ORDERED).forEach(column -> terms.add(Filter.notNull(column)));
+        terms.add(beside(partition, from(partition), 0, true));
+        terms.add(beside(partition, to(partition), 0, false));
+        return new Filter.And(terms);
     }
 
     private Filter outside(Partition partition) {
-        int column = partition.column();
         if (partition.bound().startsWith(LIST)) {
+            int column = storedOf(partition, 0).id();
             List<Value> values = listed(partition);
             Filter unlisted = values.isEmpty() ? Filter.notNull(column) : new Filter.NotIn(column, values);
             return listsNull(partition) ? unlisted : Filter.or(unlisted, new Filter.IsNull(column));
         }
-        Ends ends = ends(partition);
-        List<Filter> sides = new ArrayList<>(List.of(new Filter.IsNull(column)));
-        ends.from().ifPresent(value -> sides.add(Filter.below(column, value, false)));
-        ends.to().ifPresent(value -> sides.add(Filter.above(column, value, true)));
+        List<Filter> sides = new ArrayList<>();
+        idsOf(partition, ORDERED).forEach(column -> sides.add(new Filter.IsNull(column)));
+        sides.add(beside(partition, from(partition), 0, false));
+        sides.add(beside(partition, to(partition), 0, true));
         return new Filter.Or(sides);
     }
 
-    private record Ends(Optional<Value> from, Optional<Value> to) {}
+    private static List<String> from(Partition partition) {
+        return words(partition, RANGE).subList(0, partition.columns().size());
+    }
 
-    private Ends ends(Partition partition) {
-        if (!partition.bound().startsWith(RANGE)
-                || !ORDERED.contains(typeOf(partition).kind())) {
+    private static List<String> to(Partition partition) {
+        List<String> words = words(partition, RANGE);
+        return words.subList(words.size() - partition.columns().size(), words.size());
+    }
+
+    /** The rows at or above one end of a range, or else those below it, given that they equal its earlier parts. */
+    private Filter beside(Partition partition, List<String> end, int part, boolean above) {
+        String word = end.get(part);
+        if (word.equals("MINVALUE") || word.equals("MAXVALUE")) {
+            return word.equals("MINVALUE") == above ? Filter.TRUE : Filter.FALSE;
+        }
+        int column = storedOf(partition, part).id();
+        Value value = value(partition, part, word);
+        boolean isLast = part == end.size() - 1;
+        Filter decided = above ? Filter.above(column, value, isLast) : Filter.below(column, value, false);
+        return isLast
+                ? decided
+                : Filter.or(decided, Filter.and(Filter.equal(column, value), beside(partition, end, part + 1, above)));
+    }
+
+    private List<Integer> idsOf(Partition partition, Set<ColumnType.Kind> understood) {
+        List<Column> columns = IntStream.range(0, partition.columns().size())
+                .mapToObj(part -> storedOf(partition, part))
+                .toList();
+        if (!columns.stream()
+                .allMatch(column -> understood.contains(column.type().kind()))) {
             throw new Unknowable();
         }
-        List<String> words = words(partition, RANGE);
-        return new Ends(
-                Optional.of(words.getFirst())
-                        .filter(word -> !word.equals("MINVALUE"))
-                        .map(it -> value(partition, it)),
-                Optional.of(words.getLast())
-                        .filter(word -> !word.equals("MAXVALUE"))
-                        .map(it -> value(partition, it)));
+        return columns.stream().map(Column::id).toList();
     }
 
     private List<Value> listed(Partition partition) {
         // Equal values of other types may print differently, as 1.0 and 1.00 do.
-        if (typeOf(partition).kind() == ColumnType.Kind.OTHER
-                && !columnOf(partition).isEnum()) {
+        if (storedOf(partition, 0).type().kind() == ColumnType.Kind.OTHER
+                && !columnOf(partition, 0).isEnum()) {
             throw new Unknowable();
         }
         return words(partition, LIST).stream()
                 .filter(word -> !word.equals("NULL"))
-                .map(word -> value(partition, word))
+                .map(word -> value(partition, 0, word))
                 .toList();
     }
 
@@ -145,22 +234,20 @@ public final class PartitionFilter {
                 .toList();
     }
 
-    private Value value(Partition partition, String literal) {
-        return new ValueDecoder(columnOf(partition), typeOf(partition))
+    private Value value(Partition partition, int part, String literal) {
+        return new ValueDecoder(
+                        columnOf(partition, part), storedOf(partition, part).type())
                 .valueOf(
                         literal.startsWith("'")
                                 ? literal.substring(1, literal.length() - 1).replace("''", "'")
                                 : literal);
     }
 
-    private SourceColumn columnOf(Partition partition) {
-        return table.source().column(partition.column()).orElseThrow(Unknowable::new);
+    private SourceColumn columnOf(Partition partition, int part) {
+        return table.source().column(partition.columns().get(part)).orElseThrow(Unknowable::new);
     }
 
-    private ColumnType typeOf(Partition partition) {
-        return table.schema()
-                .columns()
-                .get(table.schema().indexOf(columnOf(partition).number()))
-                .type();
+    private Column storedOf(Partition partition, int part) {
+        return table.columnOf(columnOf(partition, part));
     }
 }

@@ -5,11 +5,14 @@ import io.tidewater.pgwire.PgType;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.PgTypes;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * A column as {@code describe_column} in {@code describe.sql} gives it.
  *
  * @param number PostgreSQL's, which is also the column's id in the mirror
+ * @param spelledBy the keys of those among its table's spellings that its values print by
  * @param type the declared type, or the one under it if that is a domain
  */
 public record SourceColumn(
@@ -21,13 +24,18 @@ public record SourceColumn(
         long type,
         int typmod,
         String typeName,
+        Set<Long> spelledBy,
         Attributes attributes) {
+    public SourceColumn {
+        spelledBy = Objects.requireNonNullElse(spelledBy, Set.of());
+    }
+
     /** {@link PgType#UNKNOWN} for a type that has no codec here. */
     DataType dataType() {
         return new DataType(PgType.byOid((int) type).orElse(PgType.UNKNOWN), typmod);
     }
 
-    boolean isEnum() {
+    public boolean isEnum() {
         return typeName.startsWith("enum ") || (typeName.startsWith("enum(") && !typeName.endsWith("[]"));
     }
 

@@ -12,7 +12,10 @@ import io.tidewater.table.row.RowReader;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
+import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Turns one column's values, as PostgreSQL sends them, into the mirror's form. Not thread-safe. */
 public final class ValueDecoder {
@@ -38,9 +41,16 @@ public final class ValueDecoder {
     private final DataType type;
     private final boolean isLong;
     private final Form form;
+    private final Map<ByteBuffer, byte[]> renamed = new HashMap<>();
     private final Datum value = new Datum();
 
     ValueDecoder(SourceColumn column, ColumnType mirrorType) {
+        this(column, mirrorType, Map.of());
+    }
+
+    /** @param renamed what old labels of an enum are called now */
+    ValueDecoder(SourceColumn column, ColumnType mirrorType, Map<String, String> renamed) {
+        renamed.forEach((old, now) -> this.renamed.put(ByteBuffer.wrap(old.getBytes(UTF_8)), now.getBytes(UTF_8)));
         PgType base = column.dataType().base();
         boolean asText = mirrorType.kind() == ColumnType.Kind.OTHER;
         this.column = column;
@@ -64,6 +74,11 @@ public final class ValueDecoder {
         if (form != Form.DECODED) {
             if (binary && !readsBinary()) {
                 throw new TextNeeded(column.typeName());
+            }
+            byte[] label = renamed.isEmpty() ? null : renamed.get(ByteBuffer.wrap(bytes, offset, length));
+            if (label != null) {
+                row.addBytes(label, 0, label.length);
+                return;
             }
             int header = binary && form == Form.JSONB ? 1 : 0;
             row.addBytes(bytes, offset + header, length - header);

@@ -10,6 +10,11 @@ BEGIN RETURN ARRAY(
   SELECT DISTINCT relation FROM users WHERE relation IS NOT NULL);
 END $$;
 
+-- The ids of this transaction and of its open subtransactions.
+CREATE OR REPLACE FUNCTION @mirror@.own_transactions () RETURNS xid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock');
+END $$;
+
 CREATE OR REPLACE FUNCTION @mirror@.former_parents () RETURNS oid[] LANGUAGE plpgsql STABLE
 SET
   enable_seqscan = on AS $$
@@ -33,7 +38,7 @@ BEGIN
       IF tag = 'GRANT' AND strpos(statement, '(') = 0 THEN EXIT; END IF;
       -- The command names no table. Privileges on a column are in a row that this transaction has just written.
       RETURN ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE (attacl IS NOT NULL OR tag = 'REVOKE') AND xmin = ANY (ARRAY(
-        SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock')));
+        SELECT unnest(@mirror@.own_transactions()))));
     ELSIF tag IN ('COMMENT', 'SECURITY LABEL') THEN
       CONTINUE;
     ELSIF command.classid = 'pg_class'::regclass AND command.object_type ~ 'table|^composite' THEN
@@ -93,13 +98,14 @@ DECLARE name name;
 BEGIN
   FOR name IN SELECT DISTINCT relname FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
     WHERE classid = 'pg_class'::regclass AND relpersistence <> 't' AND EXISTS (SELECT FROM pg_class other
-      WHERE other.relname = c.relname AND other.oid <> c.oid AND (other.relkind IN ('r', 'p') OR c.relkind IN ('r', 'p')))
+      WHERE other.relname = c.relname AND other.oid <> c.oid AND (other.relkind IN ('r', 'p', 'v') OR c.relkind IN ('r', 'p', 'v')))
   LOOP
     IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
     PERFORM @mirror@.emit(json_build_object('kind', 'hiding', 'namespace', nspname, 'name', relname))
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relname = name AND relpersistence <> 't'
-      AND CASE WHEN NOT @mirror@.is_published(c.oid) THEN @mirror@.obstacle(c.oid) IS NOT NULL END;
+      AND CASE WHEN relkind = 'v' THEN NOT @mirror@.mirrors_view(c.oid)
+        WHEN NOT @mirror@.is_published(c.oid) THEN @mirror@.obstacle(c.oid) IS NOT NULL END;
   END LOOP;
 END $$;
 
@@ -139,8 +145,10 @@ BEGIN
     RETURN;
   ELSIF event = 'table_rewrite' THEN
     -- Values may change, or a new column's default move into the rows, and no row is logged.
-    -- Reason 1 is SET LOGGED, and 4 a change of type.
-    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', oid::bigint)) FROM pg_class
+    -- Reason 1 is SET LOGGED, and 4 a change of type. Only a column whose definition was just written can get new values.
+    PERFORM @mirror@.emit(json_build_object('kind', 'recomputed', 'oid', oid::bigint, 'columns', ARRAY(
+      SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))))))
+    FROM pg_class c
     WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p' AND pg_event_trigger_table_rewrite_reason() <> 1
       AND NOT (pg_event_trigger_table_rewrite_reason() = 4 AND tag = 'ALTER TABLE' AND @mirror@.only_casts(statement));
     RETURN;
@@ -149,7 +157,13 @@ BEGIN
       HINT = 'Use source.exclude_tables, source.exclude_columns or `tidewater postgres uninstall`.';
   END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
+  IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
+  IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN
+    -- Until the commit, others may give further tables this type, under its old labels.
+    INSERT INTO @mirror@.commit_hook (relations, types)
+    SELECT named, ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_type'::regclass);
+  END IF;
   IF named = '{}' THEN
     RETURN;
   ELSIF @mirror@.message_prefix() IS NULL THEN
@@ -157,8 +171,14 @@ BEGIN
   ELSIF tag IN ('GRANT', 'REVOKE') OR tag = 'ALTER TYPE' AND statement ~* 'add[[:space:]]+value' AND statement !~* 'rename|attribute' THEN
     -- These lock no table themselves, so ours must not be held for the rest of the transaction.
     INSERT INTO @mirror@.commit_hook VALUES (named);
+    PERFORM @mirror@.announce_view(oid, 'kept') FROM pg_class WHERE oid = ANY (named) AND relkind = 'v' AND tag <> 'ALTER TYPE';
   ELSE
     PERFORM @mirror@.announce(root) FROM @mirror@.affected_by(named) root;
+    -- Whoever renames a label meanwhile cannot see a column that is not committed, so its table is described once more.
+    INSERT INTO @mirror@.commit_hook SELECT array_agg(DISTINCT attrelid) FROM pg_attribute
+    WHERE attrelid = ANY (named) AND CASE WHEN atttypid >= 16384 AND attinhcount = 0
+      THEN xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))) AND @mirror@.spellings(ARRAY[atttypid])::jsonb <> '{}' END
+    HAVING count(*) > 0;
   END IF;
 END $$;
 
@@ -188,6 +208,9 @@ SET
   pg_temp AS $$
 BEGIN
   DELETE FROM @mirror@.commit_hook WHERE ctid = NEW.ctid;
+  IF NEW.types IS NOT NULL THEN
+    NEW.relations := ARRAY(SELECT unnest(@mirror@.users_of(NEW.types)) EXCEPT SELECT unnest(NEW.relations));
+  END IF;
   IF NEW.relations IS NOT NULL THEN
     PERFORM @mirror@.announce_unless_locked(root) FROM @mirror@.affected_by(NEW.relations) root;
     RETURN NULL;

@@ -15,6 +15,7 @@ BEGIN RETURN (
     'attributes', json_strip_nulls(json_build_object(
       'collation', CASE WHEN a.attcollation NOT IN (0, 100) OR t.typcollation <> a.attcollation THEN a.attcollation::text END)),
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
+    'spelled_by', CASE WHEN a.atttypid >= 16384 THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
     'type_name', coalesce((
       SELECT format('enum(%s) %s.%I%s',
         (SELECT string_agg(quote_literal(enumlabel), ',' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = e.oid),
@@ -24,10 +25,12 @@ BEGIN RETURN (
 END $$;
 
 -- What decides how stored values print: the labels of enums and the fields of composites, however deeply nested.
-CREATE OR REPLACE FUNCTION @mirror@.spellings (root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (
+CREATE OR REPLACE FUNCTION @mirror@.spellings (types oid[]) RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF types = '{}' THEN RETURN '{}'; END IF;
+  RETURN (
   WITH RECURSIVE used(type) AS (
-    SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE atttypid >= 16384
+    SELECT unnest(types)
     UNION SELECT part FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
       SELECT t.typelem UNION ALL SELECT t.typbasetype
       UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
@@ -60,9 +63,11 @@ BEGIN RETURN (
     'oid', root::bigint, 'namespace', n.nspname, 'name', c.relname, 'key', @mirror@.key(root),
     'columns', ARRAY(SELECT @mirror@.describe_column(a) FROM @mirror@.mirrored_columns(root) a ORDER BY attnum),
     'sent_columns', (SELECT count(*) FROM @mirror@.sent_columns(root)), 'last_column_number', c.relnatts,
-    'leaves', ARRAY(SELECT leaf::bigint FROM @mirror@.leaves(root) leaf ORDER BY 1), 'spellings', @mirror@.spellings(root),
+    'leaves', ARRAY(SELECT leaf::bigint FROM @mirror@.leaves(root) leaf ORDER BY 1),
+    'spellings', @mirror@.spellings(ARRAY(SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE atttypid >= 16384)),
     'partitions', CASE WHEN c.relkind = 'p' THEN @mirror@.partitions(root) END,
     'attributes', json_strip_nulls(json_build_object('restricted', @mirror@.restriction(root),
+      'oid', root::text, 'partitioned', CASE WHEN c.relkind = 'p' THEN 'true' END,
       'excluded', (SELECT json_agg(json_build_object('id', (hidden).number, 'name', (hidden).name))::text
         FROM @mirror@.hidden_columns(root) WHERE NOT allowed),
       'generated', @mirror@.generated_columns(root))))

@@ -15,6 +15,10 @@ SET
   pg_temp AS $$
 DECLARE limit_name text;
 BEGIN
+  -- This runs for every statement that writes, so it first rules out the usual case at half the cost.
+  PERFORM FROM pg_get_replication_slots() WHERE slot_name = '@mirror@' AND (safe_wal_size < pg_current_wal_lsn() - restart_lsn
+    OR confirmed_flush_lsn + (@mirror@.settings() ->> 'max_backlog')::numeric < pg_current_wal_lsn());
+  IF NOT FOUND THEN RETURN NULL; END IF;
   SELECT CASE WHEN by_setting < 0 THEN 'source.max_backlog' ELSE 'half of max_slot_wal_keep_size' END INTO limit_name
   FROM @mirror@.log_room() WHERE least(by_setting, by_server) < 0;
   IF FOUND AND (@mirror@.settings() -> 'guard')::boolean THEN

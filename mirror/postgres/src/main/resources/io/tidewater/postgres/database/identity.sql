@@ -1,12 +1,13 @@
 -- Replica identities.
 -- Whether an identity makes PostgreSQL log the old key of each deleted row, and of each row whose key changes.
 CREATE OR REPLACE FUNCTION @mirror@.identity_suffices (root oid, leaf oid, kind "char", index name) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE key name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = root AND attnum = ANY (@mirror@.key(root)));
+DECLARE key smallint[] := @mirror@.key(root);
 BEGIN
-  RETURN kind = 'f' OR (key <> '{}' AND (kind = 'd' OR (kind = 'i' AND key <@ ARRAY(
+  IF kind <> 'i' THEN RETURN kind = 'f' OR (kind = 'd' AND key <> '{}'); END IF;
+  RETURN key <> '{}' AND ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = root AND attnum = ANY (key)) <@ ARRAY(
     SELECT attname FROM pg_index JOIN pg_class c ON c.oid = indexrelid
       JOIN pg_attribute ON attrelid = leaf AND attnum = ANY (indkey[0:indnkeyatts - 1])
-    WHERE indrelid = leaf AND c.relname = index))));
+    WHERE indrelid = leaf AND c.relname = index);
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.identity_index (leaf oid) RETURNS name LANGUAGE plpgsql STABLE AS $$

@@ -44,7 +44,8 @@ END $$;
 CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
 
 ALTER TABLE @mirror@.commit_hook
-ADD IF NOT EXISTS relations oid[];
+ADD IF NOT EXISTS relations oid[],
+ADD IF NOT EXISTS types oid[];
 
 DO $$
 DECLARE part regclass;

@@ -2,6 +2,6 @@
 DO $$ BEGIN
   PERFORM @mirror@.keep('former_notes', coalesce(jsonb_object_agg(key, value), '{}'))
   FROM jsonb_each(@mirror@.former_notes()) WHERE NOT @mirror@.owns(key::oid);
-  DROP FUNCTION IF EXISTS @mirror@.prepare, @mirror@.announce_all, @mirror@.note_exclusions, @mirror@.restore_identity;
+  DROP FUNCTION IF EXISTS @mirror@.prepare, @mirror@.announce_all, @mirror@.note_exclusions, @mirror@.restore_identity, @mirror@.spellings(oid);
   DROP TABLE IF EXISTS @mirror@.settings, @mirror@.excluded_columns, @mirror@.former_identities, @mirror@.history;
 END $$;

@@ -37,8 +37,15 @@ public final class Agreement {
      */
     public record Agreed(Membership membership, List<Long> floors) {}
 
-    /** A round that has waited for so many {@link #pulse}s. */
-    record Stall(Membership membership, List<Member> silent, int pulses) {}
+    /**
+     * A round that has waited for so many {@link #pulse}s.
+     *
+     * @param calling the silent members that have answered before, and whose own calls still arrive
+     */
+    record Stall(Membership membership, List<Member> silent, List<Member> calling, int pulses) {}
+
+    /** A member calls the others at every pulse. */
+    private static final int PULSES_BETWEEN_CALLS = 4;
 
     private static final class Round {
         final Membership membership;
@@ -65,6 +72,9 @@ public final class Agreement {
     /** The last reply of each member, which tells what entries it lacks. */
     private final Map<Member, Note> heard = new HashMap<>();
 
+    /** The pulse at which each member last called this node. */
+    private final Map<Member, Long> calledAt = new HashMap<>();
+
     /** What must be done once the lock is released. */
     private List<Runnable> deferred = new ArrayList<>();
 
@@ -74,6 +84,7 @@ public final class Agreement {
     private @Nullable Round running;
     private @Nullable CompletableFuture<Agreed> next;
     private long informedSince = -1;
+    private long pulses;
     private boolean retired;
 
     public Agreement(Member self, List<Tail> tails, Peers peers, MembershipLog log, Environment environment) {
@@ -113,6 +124,9 @@ public final class Agreement {
     public Note answer(Note request) {
         return locked(() -> {
             hear(request);
+            if (membership.has(request.from())) {
+                calledAt.put(request.from(), pulses);
+            }
             return note(request, records());
         });
     }
@@ -125,6 +139,7 @@ public final class Agreement {
     /** Repeats the calls that failed, or begins a round if one is due, there are members and none is running. */
     Optional<Stall> pulse(boolean roundIsDue) {
         return locked(() -> {
+            pulses++;
             Round round = running;
             if (round == null) {
                 if (roundIsDue && !membership.isVacant()) {
@@ -139,13 +154,21 @@ public final class Agreement {
     }
 
     synchronized Optional<Stall> stall() {
-        return Optional.ofNullable(running)
-                .map(round -> new Stall(
-                        round.membership,
-                        round.membership.members().stream()
-                                .filter(member -> !round.replies.containsKey(member))
-                                .toList(),
-                        round.pulses));
+        return Optional.ofNullable(running).map(round -> {
+            List<Member> silent = round.membership.members().stream()
+                    .filter(member -> !round.replies.containsKey(member))
+                    .toList();
+            return new Stall(
+                    round.membership,
+                    silent,
+                    silent.stream().filter(this::isCalling).toList(),
+                    round.pulses);
+        });
+    }
+
+    private boolean isCalling(Member member) {
+        Long called = calledAt.get(member);
+        return called != null && pulses - called < PULSES_BETWEEN_CALLS && heard.containsKey(member);
     }
 
     boolean hasAgreedUnder(Membership wanted) {
@@ -188,6 +211,7 @@ public final class Agreement {
         }
         membership = found;
         heard.keySet().retainAll(found.members());
+        calledAt.keySet().retainAll(found.members());
         Round abandoned = running;
         if (abandoned != null) {
             var _ = nextResult().thenAccept(abandoned.result::complete);

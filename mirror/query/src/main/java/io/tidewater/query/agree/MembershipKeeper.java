@@ -32,12 +32,18 @@ public final class MembershipKeeper {
     /** A node that hears under half of the members, or is none, gives them time to act first. */
     private static final int PULSES_TO_REMOVE_AS_OUTSIDER = 25;
 
+    /**
+     * When a member's calls arrive and its answers do not, this node is probably the slow one. If it removed the others, all
+     * reads would depend on it alone.
+     */
+    private static final int PULSES_TO_REMOVE_A_CALLER = 500;
+
     /** An idle client asks the members for new entries only at every so many pulses. */
     private static final int CLIENT_PULSES = 5;
 
     private static final Duration LOOK_PERIOD = Duration.ofSeconds(2);
     private static final Duration LOOK_PERIOD_WHEN_STALLED = Duration.ofMillis(250);
-    private static final Duration TROUBLE = Duration.ofSeconds(2);
+    private static final Duration TROUBLE = Duration.ofSeconds(1);
     private static final Duration MAX_PAUSE_BEFORE_JOINING = Duration.ofSeconds(8);
     private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(10);
 
@@ -183,8 +189,7 @@ public final class MembershipKeeper {
             return "the store does not answer";
         }
         if (!stall.silent().containsAll(stall.membership().settled())) {
-            return "%s does not answer, and cannot be left out while the store does not either"
-                    .formatted(stall.silent());
+            return "%s does not answer, and has not been left out, which takes the store".formatted(stall.silent());
         }
         return "it reaches none of the query nodes that order reads, %s. Start or reconnect one. If they have all stopped for good, run `tidewater forget-query-nodes`"
                 .formatted(stall.membership().settled());
@@ -196,12 +201,15 @@ public final class MembershipKeeper {
 
     private Optional<Membership> mend(Stall stall) {
         Membership stalled = stall.membership();
-        List<Member> silent = stall.silent();
+        List<Member> silent = stall.silent().stream()
+                .filter(member -> stall.pulses() >= PULSES_TO_REMOVE_A_CALLER
+                        || !stall.calling().contains(member))
+                .toList();
         if (!mayPropose() || silent.isEmpty() || silent.contains(self)) {
             return Optional.empty();
         }
         boolean patient = !stalled.settled().contains(self)
-                || 2 * silent.size() > stalled.members().size();
+                || 2 * stall.silent().size() > stalled.members().size();
         if (patient && stall.pulses() < PULSES_TO_REMOVE_AS_OUTSIDER) {
             return Optional.empty();
         }

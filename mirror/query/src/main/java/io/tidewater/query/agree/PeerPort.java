@@ -7,6 +7,8 @@ import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 
@@ -16,6 +18,8 @@ public final class PeerPort implements AutoCloseable {
     public interface Service {
         void answer(InputStream in, OutputStream out) throws IOException;
     }
+
+    private static final int PATIENCE_MILLIS = 1000;
 
     private final PeerServer server;
     private final PeerLinks links;
@@ -32,6 +36,19 @@ public final class PeerPort implements AutoCloseable {
                 node.host(),
                 node.peerPort(),
                 NodeFolder.claims(node, server.address()));
+    }
+
+    /** For a short exchange with another node's {@link Service}. Each wait on it fails after a second. */
+    public static Socket connect(NodeSpec peer, SSLContext tls) throws IOException {
+        Socket socket = tls.getSocketFactory().createSocket();
+        try {
+            socket.connect(new InetSocketAddress(peer.host(), peer.peerPort()), PATIENCE_MILLIS);
+            socket.setSoTimeout(PATIENCE_MILLIS);
+            return socket;
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
     }
 
     public Member self() {

@@ -154,10 +154,6 @@ enum Api {
         return call(a, b, c, d, 0);
     }
 
-    long address() {
-        return function.address();
-    }
-
     static long call(MemorySegment function, long a, long b) {
         return call(function, a, b, 0, 0);
     }

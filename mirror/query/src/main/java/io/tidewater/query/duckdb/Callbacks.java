@@ -33,33 +33,20 @@ final class Callbacks {
     /** The address of a static method that takes words. The method must not throw, or the JVM exits. */
     static long stub(MethodHandles.Lookup owner, String method, int arity) {
         try {
-            return stub(owner.findStatic(owner.lookupClass(), method, words(void.class, arity)));
+            return stub(owner.findStatic(
+                    owner.lookupClass(),
+                    method,
+                    MethodType.methodType(void.class, Collections.nCopies(arity, long.class))));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("No callback " + method, e);
         }
-    }
-
-    /** The same for a method of an object, which returns a word. */
-    static long stub(MethodHandles.Lookup owner, Object receiver, String method, int arity) {
-        try {
-            return stub(owner.bind(receiver, method, words(long.class, arity)));
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("No callback " + method, e);
-        }
-    }
-
-    private static MethodType words(Class<?> result, int arity) {
-        return MethodType.methodType(result, Collections.nCopies(arity, long.class));
     }
 
     private static long stub(MethodHandle target) {
         MemoryLayout[] words =
                 Collections.nCopies(target.type().parameterCount(), JAVA_LONG).toArray(MemoryLayout[]::new);
-        FunctionDescriptor signature = target.type().returnType() == void.class
-                ? FunctionDescriptor.ofVoid(words)
-                : FunctionDescriptor.of(JAVA_LONG, words);
         return Linker.nativeLinker()
-                .upcallStub(target, signature, Arena.global())
+                .upcallStub(target, FunctionDescriptor.ofVoid(words), Arena.global())
                 .address();
     }
 

@@ -22,6 +22,12 @@ public final class DuckChunk {
         }
     }
 
+    /** One to be filled. */
+    DuckChunk(DuckVector[] columns) {
+        this.columns = columns;
+        rows = 0;
+    }
+
     public int rows() {
         return rows;
     }

@@ -9,11 +9,8 @@ import java.util.Map;
 /** An empty in-memory DuckDB instance, with threads and a memory limit of its own. */
 public final class DuckDatabase implements AutoCloseable {
     private final long handle;
-    private final MemoryBudget budget;
 
-    /** @param hardLimitBytes see {@link MemoryBudget} */
-    public DuckDatabase(Map<String, String> options, long hardLimitBytes) {
-        budget = new MemoryBudget(hardLimitBytes);
+    public DuckDatabase(Map<String, String> options) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment config = arena.allocate(JAVA_LONG);
             Api.CREATE_CONFIG.call(config.address());
@@ -40,13 +37,8 @@ public final class DuckDatabase implements AutoCloseable {
             }
         }
         try (DuckConnection connection = connect()) {
-            budget.boundDatabaseOf(connection);
             ScanFunction.register(connection.handle());
         }
-    }
-
-    public long usedBytes() {
-        return budget.usedBytes();
     }
 
     public void register(ScalarFunction function) {

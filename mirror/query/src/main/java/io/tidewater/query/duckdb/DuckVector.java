@@ -29,7 +29,9 @@ public final class DuckVector {
     private final int first;
     private final @Nullable StringMemory strings;
     private final DuckVector[] fields;
+    private final @Nullable SharedChunks shared;
     private long validity;
+    private long sharedCodes;
 
     /** @param strings where written strings go, or null if the vector is only read */
     DuckVector(long handle, DuckType type, @Nullable StringMemory strings) {
@@ -38,6 +40,7 @@ public final class DuckVector {
 
     private DuckVector(long handle, DuckType type, @Nullable StringMemory strings, int first) {
         this.strings = strings;
+        this.shared = null;
         this.handle = handle;
         this.first = first;
         this.type = type;
@@ -48,6 +51,35 @@ public final class DuckVector {
         for (int i = 0; i < fields.length; i++) {
             fields[i] = new DuckVector(
                     Api.STRUCT_VECTOR_GET_CHILD.call(handle, i), DuckType.of(DuckType.Kind.BIGINT), null, first);
+        }
+    }
+
+    /** One to be written, that lies in shared memory and not in DuckDB's. */
+    DuckVector(SharedChunks shared, long data, DuckType type) {
+        this.shared = shared;
+        this.data = data;
+        this.type = type;
+        width = type.width();
+        handle = 0;
+        first = 0;
+        strings = null;
+        fields = new DuckVector[0];
+    }
+
+    /** The addresses of a shared vector's values, validity and codes. Zero stands for none. */
+    long[] parts() {
+        return new long[] {data, validity, sharedCodes};
+    }
+
+    /** Makes this a copy of the vector that had these parts. A dictionary has fewer entries than rows. */
+    void copyParts(int rows, long values, long bits, long codes) {
+        MemorySegment.copy(MEMORY, values, MEMORY, data, (long) rows * width);
+        if (bits != 0) {
+            makeValidity();
+            MemorySegment.copy(MEMORY, bits, MEMORY, validity, (long) Math.ceilDiv(rows, Long.SIZE) * Long.BYTES);
+        }
+        if (codes != 0) {
+            slice(MEMORY.asSlice(codes, (long) rows * Integer.BYTES), rows);
         }
     }
 
@@ -130,21 +162,35 @@ public final class DuckVector {
     }
 
     /** Takes the rows written so far as a dictionary, and makes the vector hold the entries with these codes. It ends all writing. */
-    public void useAsDictionary(int entries, int[] codes, int from, int count) {
-        long selection = Api.CREATE_SELECTION_VECTOR.call(count);
-        MemorySegment.copy(codes, from, MEMORY, JAVA_INT, Api.SELECTION_VECTOR_GET_DATA_PTR.call(selection), count);
-        if (HiddenApi.isAvailable()) {
-            HiddenApi.MAKE_DICTIONARY.call(handle, entries, selection, count);
+    public void useAsDictionary(int[] codes, int from, int count) {
+        if (shared != null) {
+            sharedCodes = shared.keepCodes(codes, from, count);
         } else {
-            Api.SLICE_VECTOR.call(handle, selection, count);
+            slice(
+                    MemorySegment.ofArray(codes).asSlice((long) from * Integer.BYTES, (long) count * Integer.BYTES),
+                    count);
         }
+    }
+
+    private void slice(MemorySegment codes, int count) {
+        long selection = Api.CREATE_SELECTION_VECTOR.call(count);
+        MemorySegment.copy(codes, 0, MEMORY, Api.SELECTION_VECTOR_GET_DATA_PTR.call(selection), codes.byteSize());
+        Api.SLICE_VECTOR.call(handle, selection, count);
         Api.DESTROY_SELECTION_VECTOR.call(selection);
+    }
+
+    private void makeValidity() {
+        if (shared != null) {
+            validity = shared.newValidity();
+        } else {
+            Api.VECTOR_ENSURE_VALIDITY_WRITABLE.call(handle);
+            validity = Api.VECTOR_GET_VALIDITY.call(handle);
+        }
     }
 
     public void setNull(int row) {
         if (validity == 0) {
-            Api.VECTOR_ENSURE_VALIDITY_WRITABLE.call(handle);
-            validity = Api.VECTOR_GET_VALIDITY.call(handle);
+            makeValidity();
         }
         long word = validity + 8L * (row >>> 6);
         MEMORY.set(JAVA_LONG, word, MEMORY.get(JAVA_LONG, word) & ~(1L << row));
@@ -241,7 +287,10 @@ public final class DuckVector {
     }
 
     private long keep(byte[] bytes, int start, int length) {
-        return Objects.requireNonNull(strings, "The vector is for reading only").copy(bytes, start, length);
+        return shared != null
+                ? shared.keepString(bytes, start, length)
+                : Objects.requireNonNull(strings, "The vector is for reading only")
+                        .copy(bytes, start, length);
     }
 
     private void setShortString(int row, byte[] bytes, int start, int length) {

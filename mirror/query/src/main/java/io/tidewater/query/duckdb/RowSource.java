@@ -14,11 +14,17 @@ public interface RowSource {
         int parallelism();
 
         Reader newReader();
+
+        /** No more readers will be asked for. It must not throw. */
+        default void close() {}
     }
 
     /** Reads a share of a pass, on one thread at a time. */
     interface Reader {
         /** Writes the next rows and returns how many; zero at the end. */
         int fill(DuckChunk chunk);
+
+        /** DuckDB has done with its rows, of which it may have read only some. It must not throw. */
+        default void close() {}
     }
 }

@@ -21,7 +21,13 @@ final class ScanFunction {
 
     private record Binding(DuckConnection connection, int scan) {}
 
-    private record SharedState(DuckConnection connection, RowSource.Pass pass, List<DuckType> types) {}
+    private record SharedState(DuckConnection connection, RowSource.Pass pass, List<DuckType> types)
+            implements Callbacks.Resource {
+        @Override
+        public void free() {
+            pass.close();
+        }
+    }
 
     private static final class ThreadState implements Callbacks.Resource {
         final StringMemory strings = new StringMemory();
@@ -30,6 +36,9 @@ final class ScanFunction {
         @Override
         public void free() {
             strings.free();
+            if (reader != null) {
+                reader.close();
+            }
         }
     }
 

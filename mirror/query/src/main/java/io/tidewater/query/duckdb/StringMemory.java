@@ -6,19 +6,37 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Holds the strings that one callback last wrote, until it is called again: as long as DuckDB's own scans keep theirs.
  * The C function that hands DuckDB a string lets the exception of the memory limit escape, which ends the process.
  */
-final class StringMemory implements Callbacks.Resource {
+public final class StringMemory implements Callbacks.Resource {
     private static final int BLOCK_BYTES = 32 << 10;
+
+    /** Up to this much is never refused, so that small queries do not fail because of large ones. */
+    private static final int UNCOUNTED_BYTES = 256 << 10;
+
+    private static final AtomicLong USED = new AtomicLong();
+    private static volatile long limit;
 
     private final List<Long> blocks = new ArrayList<>();
     private long next;
     private long end;
     private long held;
     private long reserved;
+
+    StringMemory() {}
+
+    /** For all callbacks of this process together. */
+    public static void limitTo(long bytes) {
+        limit = bytes;
+    }
+
+    public static long usedBytes() {
+        return USED.get();
+    }
 
     /** Returns the address of the copy. */
     long copy(byte[] bytes, int start, int length) {
@@ -41,7 +59,7 @@ final class StringMemory implements Callbacks.Resource {
     public void free() {
         blocks.forEach(Api.FREE::call);
         blocks.clear();
-        MemoryBudget.SHARED.release(reserved);
+        release(reserved);
         held = 0;
         reserved = 0;
         next = 0;
@@ -50,11 +68,24 @@ final class StringMemory implements Callbacks.Resource {
 
     private boolean reserve(int size) {
         held += size;
-        if (held <= MemoryBudget.PAGE_BYTES) {
+        if (held <= UNCOUNTED_BYTES) {
             return true;
         }
-        boolean granted = MemoryBudget.SHARED.reserve(size);
+        boolean granted = reserveShared(size);
         reserved += granted ? size : 0;
         return granted;
+    }
+
+    /** Returns false, and counts nothing, if the limit leaves no room. */
+    static boolean reserveShared(long bytes) {
+        if (USED.addAndGet(bytes) > limit) {
+            release(bytes);
+            return false;
+        }
+        return true;
+    }
+
+    static void release(long bytes) {
+        USED.addAndGet(-bytes);
     }
 }

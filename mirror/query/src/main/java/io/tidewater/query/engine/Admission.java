@@ -36,16 +36,16 @@ final class Admission implements AutoCloseable {
             2, Thread.ofPlatform().name("query-watchdog-", 0).daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
-    Admission(EngineLimits limits) {
+    Admission(EngineLimits limits, MemoryGuard memory) {
         this.limits = limits;
-        lookupGate = new Gate(limits.quickQueries());
+        // A place is held while its next thread wakes, which can take longer than the work.
+        lookupGate = new Gate(4 * limits.quickQueries());
         quickGate = new Gate(limits.quickQueries());
         heavyGate = new Gate(limits.heavyQueries());
         longGate = new Gate(limits.heavyQueries());
         streamGate = new Gate(2 * limits.heavyQueries());
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
-        var memory = new MemoryGuard(limits.boundedBytes());
         watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -73,7 +73,7 @@ final class Admission implements AutoCloseable {
             return turn(stage, query, () -> {
                 query.beginTrial(stage == Stage.QUICK ? quickTrial() : heavyTrial());
                 Outcome outcome = task.get();
-                if (query.endTrial() && outcome instanceof LaneRun interrupted) {
+                if (query.endTrial() && outcome instanceof Outcome.Streaming interrupted) {
                     interrupted.close();
                     return null;
                 }

@@ -39,17 +39,24 @@ public record EngineLimits(
         return memoryBytes - quickBytes();
     }
 
-    /**
-     * Room for the strings of the chunks in flight, which is at least a few of the largest values. Each lane has this much
-     * beyond its share, and both together have it once more.
-     */
+    /** For the quick queries that the node may not run itself. */
+    long workerQuickBytes() {
+        return quickBytes() / 2;
+    }
+
+    /** Room for the strings of the chunks in flight, which is at least a few of the largest values. */
     long stringBytes() {
         return Math.max(memoryBytes / 8, 320L << 20);
     }
 
-    /** All that the engine's allocators may hold. */
-    long boundedBytes() {
-        return memoryBytes + 3 * stringBytes();
+    /** What the node's own lane may hold: strings count once as they enter, and once as DuckDB copies them. */
+    long nodeBytes() {
+        return quickBytes() + 2 * stringBytes();
+    }
+
+    /** The same for the worker's lanes. */
+    long workerBytes() {
+        return heavyBytes() + workerQuickBytes() + 2 * stringBytes();
     }
 
     public static EngineLimits of(NodeContext context) {

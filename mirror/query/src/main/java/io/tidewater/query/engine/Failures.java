@@ -29,6 +29,11 @@ public final class Failures {
                 .withHint("Narrow it, or raise the settings query.memory and query.spill.");
     }
 
+    static PgException workerEnded() {
+        return new PgException(SqlState.OUT_OF_MEMORY, "the process that computed the query has ended")
+                .withDetail("It ran out of memory, failed or was killed. The query node's log may say which.");
+    }
+
     static PgException tooManyOpenResults() {
         return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
                 .withHint("Close cursors that are no longer read.");

@@ -1,8 +1,10 @@
 package io.tidewater.query.engine;
 
 import io.tidewater.scan.Cancellation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -16,10 +18,10 @@ import java.util.concurrent.locks.LockSupport;
  * <p>Unlike with a semaphore's timed waits, a thread keeps its place in the queue while it checks for cancellation.
  */
 final class Gate {
-    private static final long FIRST_CHECK_NANOS = 20_000_000;
+    private static final long FIRST_CHECK_NANOS = 100_000_000;
 
     /** Thousands may wait, and each check is a wake-up. */
-    private static final long LAST_CHECK_NANOS = 320_000_000;
+    private static final long LAST_CHECK_NANOS = 500_000_000;
 
     private static final class Waiter {
         final Thread thread = Thread.currentThread();
@@ -82,11 +84,17 @@ final class Gate {
         held++;
     }
 
-    synchronized void leave(String user) {
+    void leave(String user) {
+        // A thread that is woken may take this one's core, and all others would then wait for the lock.
+        release(user).forEach(waiter -> LockSupport.unpark(waiter.thread));
+    }
+
+    private synchronized List<Waiter> release(String user) {
         share(user).held--;
         held--;
-        admit();
+        List<Waiter> admitted = admit();
         forgetIfGone(user);
+        return admitted;
     }
 
     synchronized int queueLength() {
@@ -97,14 +105,15 @@ final class Gate {
         return held < (heldByUser == 0 ? 2 * places : places);
     }
 
-    private void admit() {
+    private List<Waiter> admit() {
+        List<Waiter> admitted = new ArrayList<>();
         while (!turns.isEmpty()) {
             Share next = turns.getFirst();
             for (Share share : turns) {
                 next = share.held < next.held ? share : next;
             }
             if (!hasRoom(next.held)) {
-                return;
+                break;
             }
             Waiter waiter = next.waiting.removeFirst();
             next.held++;
@@ -114,8 +123,9 @@ final class Gate {
                 turns.add(next);
             }
             waiter.admitted = true;
-            LockSupport.unpark(waiter.thread);
+            admitted.add(waiter);
         }
+        return admitted;
     }
 
     private synchronized void giveUp(String user, Waiter waiter) {

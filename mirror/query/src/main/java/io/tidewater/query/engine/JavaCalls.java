@@ -143,7 +143,11 @@ final class JavaCalls {
             case BOOLEAN -> result.setLong(row, (Boolean) value ? 1 : 0);
             case BIGINT, TIMESTAMP -> result.setLong(row, (Long) value);
             case DOUBLE -> result.setDouble(row, (Double) value);
-            case VARCHAR -> result.setBytes(row, ((String) value).getBytes(UTF_8));
+            case VARCHAR -> {
+                byte[] text = ((String) value).getBytes(UTF_8);
+                StringCap.check(text.length);
+                result.setBytes(row, text);
+            }
             case STRUCT -> result.setFields(row, (long[]) value);
         }
     }

@@ -1,18 +1,28 @@
 package io.tidewater.query.engine;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.dialect.Engine;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.query.duckdb.DuckChunk;
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.duckdb.DuckDatabase;
+import io.tidewater.query.duckdb.DuckException;
+import io.tidewater.query.duckdb.DuckQuery;
+import io.tidewater.query.duckdb.DuckResult;
 import io.tidewater.query.duckdb.Shift;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** A DuckDB instance that can reach no file, extension or setting, with a pool of connections to it. */
 final class Lane implements AutoCloseable {
@@ -26,20 +36,16 @@ final class Lane implements AutoCloseable {
     private final long spareBytes;
 
     private final Deque<PlanCache> idle = new ArrayDeque<>();
+    private final Supplier<Long> usedBytes = Suppliers.memoizeWithExpiration(this::measure, Duration.ofMillis(50));
     private boolean closed;
 
     /** Has no threads of its own, and never spills. */
-    static Lane quick(EngineLimits limits) {
-        return new Lane(
-                Map.of("threads", "1", "memory_limit", limits.quickBytes() + "B", "temp_directory", ""),
-                0,
-                limits.quickBytes() + limits.stringBytes(),
-                limits.quickBytes() / 8);
+    static Lane quick(long bytes) {
+        return new Lane(Map.of("threads", "1", "memory_limit", bytes + "B", "temp_directory", ""), 0, bytes / 8);
     }
 
     static Lane heavy(EngineLimits limits) {
         try {
-            Files.createDirectories(limits.spillDirectory());
             MoreFiles.deleteDirectoryContents(limits.spillDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -57,17 +63,17 @@ final class Lane implements AutoCloseable {
                 "true",
                 "preserve_insertion_order",
                 "false");
-        return new Lane(options, limits.spillBytes(), limits.heavyBytes() + limits.stringBytes(), Long.MIN_VALUE);
+        return new Lane(options, limits.spillBytes(), 0);
     }
 
-    private Lane(Map<String, String> options, long spillBytes, long hardLimitBytes, long spareBytes) {
+    private Lane(Map<String, String> options, long spillBytes, long spareBytes) {
         this.spareBytes = spareBytes;
 
         Map<String, String> all = new HashMap<>(OFFLINE);
         all.putAll(options);
         // The instance stores nothing that one query's internal error could damage for the others.
         all.put("disable_database_invalidation", "true");
-        database = new DuckDatabase(all, hardLimitBytes);
+        database = new DuckDatabase(all);
         Engine.functions().forEach(function -> database.register(JavaCalls.of(function)));
         try (DuckConnection connection = database.connect()) {
             Engine.setUp().forEach(connection::run);
@@ -81,8 +87,36 @@ final class Lane implements AutoCloseable {
         return database.newShift();
     }
 
+    /** What DuckDB counted at most 50 ms ago. */
     long usedBytes() {
-        return database.usedBytes();
+        return usedBytes.get();
+    }
+
+    private long measure() {
+        try {
+            return Long.parseLong(texts("SELECT sum(memory_usage_bytes)::VARCHAR FROM duckdb_memory()")
+                    .getFirst());
+        } catch (DuckException | PgException _) {
+            // It is too full to count, or closed.
+            return spareBytes;
+        }
+    }
+
+    /** The one column of a query of our own. */
+    List<String> texts(String sql) {
+        PlanCache plans = borrow();
+        try (DuckResult result =
+                plans.execute(new Job.Call(new DuckQuery(sql, List.of()), List.of()), List.of(), () -> {})) {
+            List<String> texts = new ArrayList<>();
+            for (DuckChunk chunk = result.next(); chunk != null; chunk = result.next()) {
+                for (int row = 0; row < chunk.rows(); row++) {
+                    texts.add(new String(chunk.column(0).getBytes(row), StandardCharsets.UTF_8));
+                }
+            }
+            return texts;
+        } finally {
+            pool(plans);
+        }
     }
 
     /** The connection used last, whose plans are the likeliest to be wanted again. */
@@ -95,7 +129,7 @@ final class Lane implements AutoCloseable {
 
     /** A plan keeps the hash tables of its last run, so plans stay only while the lane has memory to spare. */
     void giveBack(PlanCache connection) {
-        if (usedBytes() >= spareBytes) {
+        if (spareBytes == 0 || usedBytes() >= spareBytes) {
             connection.forgetPlans();
         }
         pool(connection);

@@ -1,9 +1,11 @@
 package io.tidewater.query.engine;
 
 import io.tidewater.query.duckdb.DuckChunk;
+import io.tidewater.query.duckdb.DuckException;
 import io.tidewater.query.duckdb.DuckResult;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.duckdb.DuckVector;
+import io.tidewater.query.duckdb.RowSource;
 import io.tidewater.scan.Batch;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayDeque;
@@ -13,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query on one of a lane's connections. It copies the result to the heap about a megabyte at a time. */
-final class LaneRun implements Outcome {
+final class LaneRun implements Outcome.Streaming {
     /** Room for two of the largest values that the source takes, and more on a large heap. */
     static final long MAX_ROW_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 32, 130 << 20, 512 << 20);
 
@@ -29,13 +31,13 @@ final class LaneRun implements Outcome {
     private int consumed;
     private long bytesAhead;
 
-    private LaneRun(Lane lane, Job job, List<ScanSource> sources, RunningQuery query) {
+    private LaneRun(Lane lane, Job.Call call, List<? extends RowSource> sources, RunningQuery query) {
         this.lane = lane;
         this.query = query;
         plans = lane.borrow();
-        query.useConnection(plans.connection());
+        query.useInterrupt(plans.connection()::interrupt);
         try {
-            result = plans.execute(job, sources, query);
+            result = plans.execute(call, sources, query::interruptIfUnwanted);
         } catch (RuntimeException e) {
             giveBack();
             throw e;
@@ -43,8 +45,8 @@ final class LaneRun implements Outcome {
     }
 
     /** Runs the query until it has ended, or has yielded {@link #READ_AHEAD_BYTES}. */
-    static Outcome start(Lane lane, Job job, List<ScanSource> sources, RunningQuery query) {
-        var run = new LaneRun(lane, job, sources, query);
+    static Outcome start(Lane lane, Job.Call call, List<? extends RowSource> sources, RunningQuery query) {
+        var run = new LaneRun(lane, call, sources, query);
         boolean unfinished = false;
         try {
             for (Batch batch = run.fetch(); batch != null; batch = run.fetch()) {
@@ -65,16 +67,30 @@ final class LaneRun implements Outcome {
         }
     }
 
-    long bytesAhead() {
+    /** Null if the result is large, or the lane's memory too small. */
+    static @Nullable HeldRows whole(Lane lane, Job.Call call, List<? extends RowSource> sources, RunningQuery query) {
+        try (Outcome outcome = start(lane, call, sources, query)) {
+            return outcome instanceof HeldRows held ? held : null;
+        } catch (DuckException e) {
+            if (e.isOutOfMemory()) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public long bytesAhead() {
         return bytesAhead;
     }
 
-    List<DuckType> types() {
+    @Override
+    public List<DuckType> types() {
         return result.types();
     }
 
-    @Nullable
-    Batch next() {
+    @Override
+    public @Nullable Batch next() {
         return ahead.isEmpty() ? fetch() : ahead.poll();
     }
 
@@ -85,8 +101,7 @@ final class LaneRun implements Outcome {
     }
 
     private void giveBack() {
-        query.useConnection(null);
-
+        query.useInterrupt(null);
         lane.giveBack(plans);
     }
 

@@ -1,14 +1,11 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.base.Units;
+import io.tidewater.base.Processes;
+import io.tidewater.query.duckdb.Allocators;
 import io.tidewater.query.duckdb.CLibrary;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Stops the query that holds native memory which no limit counts, such as the values that a percentile collects.
@@ -17,11 +14,8 @@ import java.util.stream.Stream;
  * first, and weighs what each frees. One that held most of the memory fails, and any other starts again. For one thread.
  */
 final class MemoryGuard {
-    private static final Path STATUS = Path.of("/proc/self/status");
-    private static final String RESIDENT = "RssAnon:";
-
     /** For the JVM's own structures, the stacks of the sessions, and what the allocator keeps. */
-    private static final long SLACK_BYTES = 512 << 20;
+    static final long SLACK_BYTES = 512 << 20;
 
     private static final long SIGNIFICANT_GROWTH = 64 << 20;
 
@@ -29,15 +23,22 @@ final class MemoryGuard {
     private static final long HARMLESS_NANOS = 100_000_000;
 
     private final long limit;
+    private final boolean hasHeavyLane;
     private long tolerated;
 
-    MemoryGuard(long countedBytes) {
+    /** @param hasHeavyLane whether heavy queries hold their memory in this process */
+    MemoryGuard(long countedBytes, boolean hasHeavyLane) {
+        this.hasHeavyLane = hasHeavyLane;
         limit = countedBytes + SLACK_BYTES;
         tolerated = limit;
     }
 
     void watch(Collection<RunningQuery> working) {
         if (working.isEmpty() || !isRunningAway()) {
+            return;
+        }
+        Allocators.trim();
+        if (outsideHeap() <= limit) {
             return;
         }
         record Suspect(RunningQuery query, RunningQuery.Stage stage, long age) {}
@@ -53,11 +54,11 @@ final class MemoryGuard {
             }
         }
         for (Suspect suspect : suspects) {
-            if (suspect.stage.isInHeavyLane() && (convict(suspect.query) || outsideHeap() <= limit)) {
+            if (hasHeavyLane && suspect.stage.isInHeavyLane() && (convict(suspect.query) || outsideHeap() <= limit)) {
                 break;
             }
         }
-        CLibrary.trim();
+        Allocators.trim();
         tolerated = Math.max(limit, outsideHeap() + SIGNIFICANT_GROWTH);
     }
 
@@ -73,18 +74,8 @@ final class MemoryGuard {
         return outsideHeap > tolerated;
     }
 
-    /** Negative where the system does not say. */
-    private static long outsideHeap() {
-        return residentBytes() - Runtime.getRuntime().totalMemory();
-    }
-
-    private static long residentBytes() {
-        try (Stream<String> lines = Files.lines(STATUS)) {
-            return lines.filter(line -> line.startsWith(RESIDENT))
-                    .mapToLong(line -> Units.bytes(line.substring(RESIDENT.length())))
-                    .sum();
-        } catch (IOException e) {
-            return 0;
-        }
+    static long outsideHeap() {
+        return Processes.bytes(ProcessHandle.current(), "RssAnon")
+                - Runtime.getRuntime().totalMemory();
     }
 }

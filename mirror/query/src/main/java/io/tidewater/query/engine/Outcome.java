@@ -1,7 +1,22 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.query.duckdb.DuckType;
+import io.tidewater.scan.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What starting a query yields: all of a small result, or the beginning of a large one. */
-sealed interface Outcome extends AutoCloseable permits HeldRows, LaneRun {
+sealed interface Outcome extends AutoCloseable permits HeldRows, Outcome.Streaming {
+    List<DuckType> types();
+
     @Override
     default void close() {}
+
+    sealed interface Streaming extends Outcome permits LaneRun, WorkerRun {
+        /** The size of the rows that it computed before the first was asked for. */
+        long bytesAhead();
+
+        @Nullable
+        Batch next();
+    }
 }

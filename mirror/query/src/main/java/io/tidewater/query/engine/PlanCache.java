@@ -4,6 +4,7 @@ import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.duckdb.DuckQuery;
 import io.tidewater.query.duckdb.DuckResult;
 import io.tidewater.query.duckdb.DuckStatement;
+import io.tidewater.query.duckdb.RowSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -26,9 +27,9 @@ final class PlanCache implements AutoCloseable {
         return connection;
     }
 
-    DuckResult execute(Job job, List<ScanSource> sources, RunningQuery query) {
+    DuckResult execute(Job.Call call, List<? extends RowSource> sources, Runnable betweenTasks) {
         var key = new Key(
-                job.call().query(),
+                call.query(),
                 sources.stream()
                         .map(source -> Long.numberOfLeadingZeros(source.estimatedRows()) / 2)
                         .toList());
@@ -37,7 +38,7 @@ final class PlanCache implements AutoCloseable {
             plans.pollFirstEntry().getValue().close();
         }
 
-        return statement.execute(job.call().parameters(), sources, query::interruptIfUnwanted);
+        return statement.execute(call.parameters(), sources, betweenTasks);
     }
 
     void forgetPlans() {

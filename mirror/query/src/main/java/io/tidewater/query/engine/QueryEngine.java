@@ -1,20 +1,23 @@
 package io.tidewater.query.engine;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.base.Metrics;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.query.duckdb.DuckException;
 import io.tidewater.query.duckdb.DuckType;
-import io.tidewater.query.duckdb.MemoryBudget;
+import io.tidewater.query.duckdb.StringMemory;
 import io.tidewater.query.engine.RunningQuery.Stage;
+import io.tidewater.query.engine.WorkerProtocol.Order;
 import io.tidewater.scan.Batch;
+import io.tidewater.scan.Scan;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes answers in two DuckDB instances that have no threads or memory in common.
+ * Computes answers in lanes that have no threads or memory in common. The node has a quick one, for the queries that
+ * {@link StringCaps} admits. Its {@link Worker} has another for the rest, and the heavy one.
  *
  * <pre>
  * QUICK  one thread; ends with the whole result on the heap
@@ -45,29 +48,40 @@ public final class QueryEngine implements AutoCloseable {
     private static final int MAX_RESTARTS = 8;
 
     private final Lane quick;
-    private final Lane heavy;
+    private final StringCaps caps;
+    private final Workers workers;
     private final Admission admission;
     private final UnsentResults unsent;
-    private final SpareThreads spareThreads;
     private final ResultCache results;
     private final LongAdder quickAnswers = new LongAdder();
     private final LongAdder heavyRuns = new LongAdder();
+    private final LongAdder quickRunsInWorker = new LongAdder();
 
-    public QueryEngine(EngineLimits limits) {
-        MemoryBudget.SHARED.limitTo(limits.stringBytes());
-        quick = Lane.quick(limits);
-        heavy = Lane.heavy(limits);
+    public QueryEngine(EngineLimits limits, Metrics metrics) {
+        StringMemory.limitTo(limits.stringBytes());
+        quick = Lane.quick(limits.quickBytes());
+        caps = new StringCaps(limits.stringBytes(), quick);
+        workers = new Workers(limits, quickAnswers::sum, metrics);
         unsent = new UnsentResults(limits.unsentBytes());
-        admission = new Admission(limits);
-        spareThreads =
-                new SpareThreads(limits.spareThreads(), heavy::newShift, admission::isHeavyLaneIdle, quickAnswers::sum);
+        admission = new Admission(limits, new MemoryGuard(limits.nodeBytes(), false));
         results = new ResultCache(limits.resultCacheBytes());
+        metrics.watch("queries_running", admission::running);
+        metrics.watch("queries_queued", admission::queued);
+        metrics.watch("heavy_queries_total", heavyRuns::sum);
+        metrics.watch("engine_memory_bytes", () -> quick.usedBytes() + StringMemory.usedBytes() + workers.usedBytes());
+        metrics.watch("quick_queries_in_worker_total", quickRunsInWorker::sum);
+        metrics.watch("result_cache_hits_total", results::hits);
+    }
+
+    /** Starts the worker ahead of the first query that needs it. */
+    public void startWorker() {
+        workers.current();
     }
 
     /** Works until the first rows are known. */
     public Answer run(Job job, RunningQuery query) {
-        Supplier<List<ScanSource>> sources = Suppliers.memoize(() -> sources(job));
-        return open(results.get(job, query, () -> compute(job, sources, query)), query);
+        Supplier<List<Scan>> scans = Suppliers.memoize(job.scans()::get);
+        return open(results.get(job, query, () -> compute(job.call(), scans, query)), query);
     }
 
     /** Admits long work that computes the job's few rows without DuckDB. They are reused like any others. */
@@ -83,7 +97,7 @@ public final class QueryEngine implements AutoCloseable {
     private Answer open(Outcome outcome, RunningQuery query) {
         return switch (outcome) {
             case HeldRows rows -> rows.open(unsent.reserve(query.user(), rows.bytes()));
-            case LaneRun run -> stream(run, query);
+            case Outcome.Streaming run -> stream(run, query);
         };
     }
 
@@ -98,72 +112,64 @@ public final class QueryEngine implements AutoCloseable {
         lastTurn(query, job.scans());
     }
 
-    public Map<String, Number> gauges() {
-        return Map.of(
-                "queries_running",
-                admission.running(),
-                "queries_queued",
-                admission.queued(),
-                "heavy_queries_total",
-                heavyRuns.sum(),
-                "engine_memory_bytes",
-                quick.usedBytes() + heavy.usedBytes() + MemoryBudget.SHARED.usedBytes(),
-                "result_cache_hits_total",
-                results.hits());
-    }
-
     @Override
     public void close() {
         admission.close();
-        spareThreads.close();
         quick.close();
-        heavy.close();
+        workers.close();
     }
 
-    private static List<ScanSource> sources(Job job) {
-        return job.scans().get().stream().map(ScanSource::new).toList();
-    }
-
-    private Outcome compute(Job job, Supplier<List<ScanSource>> sources, RunningQuery query) {
-        Outcome outcome = admission.trial(Stage.QUICK, query, () -> tryQuickly(job, sources.get(), query));
+    private Outcome compute(Job.Call call, Supplier<List<Scan>> scans, RunningQuery query) {
+        Outcome outcome = admission.trial(Stage.QUICK, query, () -> tryQuickly(call, scans.get(), query));
         if (outcome != null) {
             quickAnswers.increment();
             return outcome;
         }
         heavyRuns.increment();
-        Supplier<Outcome> inHeavyLane = () -> LaneRun.start(heavy, job, sources.get(), query);
+        Supplier<Outcome> inHeavyLane =
+                () -> Objects.requireNonNull(workers.run(Order.RUN_HEAVY, call, scans.get(), query));
         for (int restarts = 0; ; restarts++) {
             try {
                 outcome = admission.trial(Stage.HEAVY, query, inHeavyLane);
                 return outcome != null ? outcome : admission.turn(Stage.LONG, query, inHeavyLane);
             } catch (RunningQuery.Halted e) {
-                if (restarts == MAX_RESTARTS || query.awaitVerdict()) {
+                if (restarts == MAX_RESTARTS) {
                     throw Failures.outOfRoom();
                 }
             }
         }
     }
 
-    private @Nullable Outcome tryQuickly(Job job, List<ScanSource> sources, RunningQuery query) {
-        long rows = sources.stream().mapToLong(ScanSource::estimatedRows).sum();
+    private @Nullable Outcome tryQuickly(Job.Call call, List<Scan> scans, RunningQuery query) {
+        long rows = scans.stream().mapToLong(Scan::estimatedRows).sum();
         // Few queries are in the heavy lane at once, which bounds what sweeps ask of the store and the heap.
         if (rows > QUICK_INPUT_ROWS
-                || sources.stream().anyMatch(source -> source.scan().sweeps())
+                || scans.stream().anyMatch(Scan::sweeps)
                 || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
             return null;
         }
-        try (Outcome outcome = LaneRun.start(quick, job, sources, query)) {
-            return outcome instanceof HeldRows held ? held : null;
-        } catch (DuckException e) {
-            if (e.isOutOfMemory()) {
-                return null;
+        StringCap cap = caps.of(call);
+        if (cap.admits(call)) {
+            try {
+                return ScopedValue.where(StringCap.CURRENT, cap)
+                        .<@Nullable Outcome, RuntimeException>call(() -> LaneRun.whole(
+                                quick, call, scans.stream().map(ScanSource::new).toList(), query));
+            } catch (RuntimeException e) {
+                if (!cap.isExceeded()) {
+                    throw e;
+                }
+                query.check();
+                if (cap.hasMetHugeString()) {
+                    return null;
+                }
             }
-            throw e;
         }
+        quickRunsInWorker.increment();
+        return workers.run(Order.RUN_QUICK, call, scans, query);
     }
 
     /** A large result holds a connection throughout, but a turn only while it computes. */
-    private Answer stream(LaneRun run, RunningQuery query) {
+    private Answer stream(Outcome.Streaming run, RunningQuery query) {
         Runnable release;
         try {
             release = unsent.reserve(query.user(), 2 * run.bytesAhead() + ENCODED_BYTES);
@@ -196,6 +202,8 @@ public final class QueryEngine implements AutoCloseable {
             return admission.turn(Stage.STREAMING, query, task);
         } catch (RunningQuery.Halted e) {
             throw Failures.outOfRoom();
+        } catch (Link.Broken e) {
+            throw Failures.workerEnded();
         }
     }
 }

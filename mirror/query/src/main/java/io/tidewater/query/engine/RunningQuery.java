@@ -1,7 +1,6 @@
 package io.tidewater.query.engine;
 
 import io.tidewater.base.Environment;
-import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
 import java.util.Locale;
@@ -71,7 +70,7 @@ public final class RunningQuery implements Cancellation {
     private @Nullable Gate place;
     private @Nullable Gate waitingRoom;
     private @Nullable Trial trial;
-    private @Nullable DuckConnection connection;
+    private @Nullable Runnable interrupt;
 
     /** @param user whose share of the places it takes */
     public RunningQuery(String user, Cancellation client) {
@@ -202,9 +201,9 @@ public final class RunningQuery implements Cancellation {
         return guilty;
     }
 
-    /** Names the connection to interrupt, or with null makes sure that no more interrupts reach it. */
-    synchronized void useConnection(@Nullable DuckConnection current) {
-        connection = current;
+    /** Says how to interrupt its work, or with null makes sure that no more interrupts reach that. */
+    synchronized void useInterrupt(@Nullable Runnable current) {
+        interrupt = current;
     }
 
     /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. The watchdog calls it often. */
@@ -227,8 +226,8 @@ public final class RunningQuery implements Cancellation {
         try {
             check();
         } catch (RuntimeException reasonToStop) {
-            if (connection != null) {
-                connection.interrupt();
+            if (interrupt != null) {
+                interrupt.run();
             }
         }
     }

@@ -80,6 +80,9 @@ record ScanSource(Scan scan) implements RowSource {
                 if (batch == null || consumed == batch.size()) {
                     batch = cursor.next();
                     consumed = 0;
+                    if (batch != null) {
+                        StringCap.check(batch);
+                    }
                 }
                 if (batch == null) {
                     ended = true;

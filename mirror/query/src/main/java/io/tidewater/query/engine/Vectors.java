@@ -58,9 +58,9 @@ final class Vectors {
             for (int row = from; row < from + count; row++) {
                 codes[row] = strings.isNull(row) ? entries : codes[row];
             }
-            target.setNull(entries++);
+            target.setNull(entries);
         }
-        target.useAsDictionary(entries, codes, from, count);
+        target.useAsDictionary(codes, from, count);
     }
 
     /** Copies the rows from {@code from} up to but not including {@code to}. */

@@ -9,6 +9,8 @@ import io.tidewater.query.follow.Genuine.Served;
 import io.tidewater.query.follow.HeadCheck.Patience;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ReadException.Reason;
+import io.tidewater.scan.cache.Waits;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * needs, if there are no members, or while the log's head is of a format that a release without agreement can serve.
  */
 final class AgreedReads {
-    private static final Duration POLL = Duration.ofMillis(50);
-
     private final Follower follower;
     private final ProvenReads byHead;
     private final Agreement agreement;
     private final MembershipKeeper keeper;
     private final Environment environment;
+    private final SafeToShow safeLive = new SafeToShow();
+    private final SafeToShow safeApplied = new SafeToShow();
 
     /** When a read last did without the store, because it gave no answer. */
     private volatile @Nullable Long gaveUpNanos;
@@ -49,8 +51,50 @@ final class AgreedReads {
         if (!options.whenCutOff()) {
             return begin(database, options, early, ProvenReads.LIMIT);
         }
-        boolean mayAnswer = !keeper.isStalled() && (byHead.hearsStore(database) || follower.holdsAllHeardOf(database));
-        return byHead.orUnchecked(database, options, mayAnswer, limit -> begin(database, options, false, limit));
+        while (true) {
+            boolean mayAnswer =
+                    !keeper.isStalled() && (byHead.hearsStore(database) || follower.holdsAllHeardOf(database));
+            Optional<Read> read = ProvenReads.ifProvenSoon(mayAnswer, limit -> begin(database, options, false, limit))
+                    .or(() -> unproven(database, options));
+            if (read.isPresent()) {
+                return read.get();
+            }
+            options.cancellation().check();
+            environment.sleep(MembershipKeeper.PULSE);
+        }
+    }
+
+    /** To be called often, so that a node which is cut off has something recent to show. */
+    void noteRecorded() {
+        follower.timeline().filter(timeline -> timeline.lostBecause().isEmpty()).ifPresent(timeline -> {
+            for (Database database : Database.values()) {
+                Served served = timeline.served(database);
+                if (!served.oldFormat() && agreement.isRecorded(database.ordinal(), served.slot())) {
+                    safe(database).raise(served.snapshot());
+                }
+            }
+        });
+    }
+
+    /** Empty while that is before the position that the session waits for. */
+    private Optional<Read> unproven(Database database, ReadOptions options) {
+        Optional<MirrorSnapshot> safe = safe(database).get();
+        if (safe.isEmpty() || agreement.membership().isVacant()) {
+            Read newest = byHead.unchecked(database, options);
+            follower.confirmed(database).ifPresent(safe(database)::raise);
+            return Optional.of(newest);
+        }
+        follower.confirmed(database)
+                .filter(newest -> newest.position().equals(safe.get().position()))
+                .ifPresent(safe(database)::raise);
+        return safe(database)
+                .get()
+                .filter(snapshot -> snapshot.position().isAtOrAfter(options.minPosition()))
+                .map(snapshot -> new ProvenReads.UncheckedRead(byHead.admit(snapshot, options)));
+    }
+
+    private SafeToShow safe(Database database) {
+        return database == Database.LIVE ? safeLive : safeApplied;
     }
 
     private Read begin(Database database, ReadOptions options, boolean early, Duration limit) {
@@ -70,6 +114,7 @@ final class AgreedReads {
                 continue;
             }
             if (served.oldFormat()) {
+                safe(database).raise(served.snapshot());
                 return new ProvenReads.UncheckedRead(byHead.admit(served.snapshot(), options));
             }
             var read = new AgreedRead(timeline, database, options, patience, served, atHead, agreement.ask());
@@ -114,12 +159,8 @@ final class AgreedReads {
     }
 
     private Agreed await(CompletableFuture<Agreed> round, Patience patience) {
-        // Counted in waits, so that a pause of this process does not use the time up.
-        for (long left = patience.limit().dividedBy(POLL); !round.isDone() && !environment.await(round, POLL); left--) {
-            patience.cancellation().check();
-            if (left <= 0) {
-                throw ProvenReads.unproven(keeper.obstacle(), null);
-            }
+        if (!Waits.inCrowd(environment, round, patience.cancellation(), patience.limit())) {
+            throw ProvenReads.unproven(keeper.obstacle(), null);
         }
         return round.join();
     }
@@ -169,6 +210,7 @@ final class AgreedReads {
                 if (!atHead && !agreement.isRecorded(database.ordinal(), served.slot())) {
                     await(agreement.ask(), patience);
                 }
+                safe(database).raise(served.snapshot());
                 confirmed = true;
             }
             return confirmed;

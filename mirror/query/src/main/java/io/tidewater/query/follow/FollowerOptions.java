@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,6 @@ public record FollowerOptions(
 
     private static final double SHARE_OF_HEAP = 0.4;
     private static final double BATCHES_SHARE_OF_HEAP = 0.15;
-    private static final double SHARE_OF_FREE_DISK = 0.1;
 
     /** Small caches and no disk, for tools, tests and the simulation. */
     public static FollowerOptions inMemory(long cacheBytes, Duration retention) {
@@ -47,24 +47,28 @@ public record FollowerOptions(
     }
 
     static FollowerOptions of(NodeContext context) {
-        Path dataDir = context.self().dataDir();
+        Path cache = context.self().dataDir().resolve("cache");
         // A second node may be running under this name, but not with this lock.
         String holder = context.self().name() + "/" + NodeFolder.claim(context.self());
         return new FollowerOptions(
                 context.get(Settings.QUERY_MEMORY_CACHE)
                         .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
-                context.get(Settings.QUERY_DISK_CACHE)
-                        .orElseGet(() -> (long) (freeBytes(dataDir) * SHARE_OF_FREE_DISK)),
+                context.get(Settings.QUERY_DISK_CACHE).orElseGet(() -> automaticDiskBytes(context, cache)),
                 (long) (Runtime.getRuntime().maxMemory() * BATCHES_SHARE_OF_HEAP),
-                dataDir.resolve("cache"),
+                cache,
                 context.get(Settings.TABLES_RETENTION),
                 context.get(Settings.QUERY_HEAD_CHECK_INTERVAL),
                 Optional.of(new Pin.Holder(holder, PINNED_SLOTS)));
     }
 
-    private static long freeBytes(Path directory) {
-        try {
-            return Files.getFileStore(directory).getUsableSpace();
+    /** Two thirds of the room, shared with the machine's other nodes. What an earlier run left in the cache is room too. */
+    private static long automaticDiskBytes(NodeContext context, Path directory) {
+        long neighbours = context.config().nodes().stream()
+                .filter(node -> node.host().equals(context.self().host()))
+                .count();
+        try (Stream<Path> files = Files.walk(Files.createDirectories(directory))) {
+            long left = files.mapToLong(file -> file.toFile().length()).sum();
+            return (Files.getFileStore(directory).getUsableSpace() + left) * 2 / 3 / Math.max(1, neighbours);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use the folder " + directory, e);
         }

@@ -92,6 +92,9 @@ final class HeadCheck {
 
     private record Absence(long sentAt, Moment asked) {}
 
+    /** Callers whose waits would be the same. */
+    private record Party(Step step, long since, Duration interval, Duration limit) {}
+
     private record Waiter(long since, Duration interval, BooleanSupplier done, CompletableFuture<Void> wake) {
         /** Whether this one waits as long as the other and sends as often, so that the other need not watch the time. */
         boolean covers(Waiter other) {
@@ -119,6 +122,7 @@ final class HeadCheck {
     private final Listener follower;
     private final Step slots = new Step();
     private final Step floors = new Step();
+    private final SharedWaits<Party> parties;
 
     /** Entries that came before their predecessors did. */
     private final NavigableMap<Long, Entry> early = new TreeMap<>();
@@ -127,6 +131,7 @@ final class HeadCheck {
     private final NavigableMap<Long, Absence> absentAhead = new TreeMap<>();
 
     private long events;
+    private long lastArrival;
     private @Nullable Entry head;
     private long headLearntAt;
     private long headLearntNanos;
@@ -162,6 +167,7 @@ final class HeadCheck {
         pin = holder.map(chain::pin);
         this.environment = environment;
         this.follower = follower;
+        parties = new SharedWaits<>(environment);
         head = start.orElse(null);
         confirmedSlot = headSlot();
         confirmedNanos = environment.nanoTime();
@@ -173,7 +179,9 @@ final class HeadCheck {
     Finding locate(Patience patience) {
         long arrival;
         synchronized (this) {
-            arrival = ++events;
+            // All who arrive between two requests need the same ones, and so can wait as one.
+            lastArrival = lastArrival > slots.lastSentAt ? lastArrival : ++events;
+            arrival = lastArrival;
         }
         await(slots, arrival, () -> locatedBefore > arrival, this::slotRequests, patience);
         synchronized (this) {
@@ -260,6 +268,14 @@ final class HeadCheck {
     }
 
     private void await(
+            Step step, long since, BooleanSupplier done, Supplier<List<Runnable>> newRequests, Patience patience) {
+        parties.await(
+                new Party(step, since, patience.interval, patience.limit),
+                patience.cancellation,
+                () -> sendUntilDone(step, since, done, newRequests, patience));
+    }
+
+    private void sendUntilDone(
             Step step, long since, BooleanSupplier done, Supplier<List<Runnable>> newRequests, Patience patience) {
         long start = environment.nanoTime();
         while (true) {

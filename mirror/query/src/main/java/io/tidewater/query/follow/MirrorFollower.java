@@ -4,8 +4,10 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Settings;
 import io.tidewater.log.BelowFloorException;
 import io.tidewater.objects.ObjectStore;
@@ -21,6 +23,7 @@ import io.tidewater.query.agree.Peers;
 import io.tidewater.query.follow.HeadCheck.NoAnswerException;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.parquet.MissingFileException;
 import java.time.Duration;
@@ -29,12 +32,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +49,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     private static final Duration MAX_IDLE_PERIOD = Duration.ofMillis(500);
     private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
     private static final Duration REQUESTS_PERIOD = Duration.ofSeconds(1);
-    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(250);
+    private static final RetryPolicy RETRY = RetryPolicy.every(Duration.ofMillis(250));
 
     /** How often a node that gets its entries from peers looks at the store itself. */
     private static final Duration CLIENT_PERIOD = Duration.ofSeconds(2);
@@ -101,6 +103,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 port.self(), port.peers(), context.get(Settings.QUERY_AGREEMENT).equals("on"));
         var mirror = new MirrorFollower(
                 environment, store, context.config().id(), FollowerOptions.of(context), Optional.of(peering));
+        mirror.register(context.metrics());
         port.serve(mirror::answer);
         return mirror.startThreads();
     }
@@ -142,6 +145,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
 
     /** See {@link MembershipKeeper#pulse}. */
     public void pulse() {
+        agreeing.orElseThrow().reads.noteRecorded();
         agreeing.orElseThrow().keeper.pulse();
     }
 
@@ -217,26 +221,6 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         if (timeline.isEmpty() && problems.isEmpty()) {
             problems.add("It is loading the mirror's logs from the store.");
         }
-        Map<String, Number> gauges = new TreeMap<>();
-        timeline.map(Timeline::history)
-                .ifPresent(history -> gauges.put(
-                        Gauges.CAPTURED_POSITION,
-                        history.end(history.headBatch()).position().value()));
-        follower.confirmed(Database.APPLIED)
-                .ifPresent(applied ->
-                        gauges.put(Gauges.APPLIED_POSITION, applied.position().value()));
-        follower.confirmed(Database.LIVE).ifPresent(live -> {
-            gauges.put(Gauges.LIVE_POSITION, live.position().value());
-            gauges.put("unreadable_tables", live.unreadableTables());
-            if (live.freshAsOf().getEpochSecond() > 0) {
-                gauges.put(Gauges.LAG_SECONDS, Math.max(0, reads.staleness(live).toMillis() / 1e3));
-            }
-        });
-        gauges.put("memory_cache_bytes", storage.memory().usedBytes());
-        gauges.put("memory_cache_loads_total", storage.memory().loads());
-        gauges.put("disk_cache_bytes", storage.disk().usedBytes());
-        gauges.put("fetches_total", storage.fetches());
-        gauges.put("fetched_bytes_total", storage.bytesFetched());
         boolean current = reads.hearsStore(Database.LIVE);
         if (agreeing.isPresent()) {
             MembershipKeeper keeper = agreeing.get().keeper;
@@ -244,15 +228,40 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             if (keeper.isStalled()) {
                 problems.add("It cannot prove that it is current: %s.".formatted(keeper.obstacle()));
             }
-            gauges.put("membership_number", membership.number());
-            gauges.put(
-                    "member",
-                    membership.settled().contains(agreeing.get().agreement.self()) ? 1 : 0);
             current = keeper.isReady()
                     && (current || (!membership.isVacant() && follower.holdsAllHeardOf(Database.LIVE)));
         }
         boolean serving = current && timeline.filter(now -> !now.isFull()).isPresent();
-        return new NodeReport(serving, false, problems, gauges);
+        return new NodeReport(serving, false, problems);
+    }
+
+    public void register(Metrics metrics) {
+        metrics.watch(
+                Gauges.CAPTURED_POSITION,
+                () -> follower.timeline().map(Timeline::history),
+                history -> history.end(history.headBatch()).position().value());
+        metrics.watch(
+                Gauges.APPLIED_POSITION,
+                () -> follower.confirmed(Database.APPLIED),
+                applied -> applied.position().value());
+        Supplier<Optional<MirrorSnapshot>> live = () -> follower.confirmed(Database.LIVE);
+        metrics.watch(
+                Gauges.LIVE_POSITION, live, snapshot -> snapshot.position().value());
+        metrics.watch("unreadable_tables", live, MirrorSnapshot::unreadableTables);
+        metrics.watch(
+                Gauges.LAG_SECONDS,
+                () -> live.get().filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0),
+                snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3));
+        Storage storage = follower.storage();
+        metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
+        metrics.watch("memory_cache_loads_total", storage.memory()::loads);
+        metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
+        metrics.watch("fetches_total", storage::fetches);
+        metrics.watch("fetched_bytes_total", storage::bytesFetched);
+        agreeing.map(Agreeing::agreement).ifPresent(agreement -> {
+            metrics.watch("membership_number", () -> agreement.membership().number());
+            metrics.watch("member", () -> agreement.membership().settled().contains(agreement.self()) ? 1 : 0);
+        });
     }
 
     @Override
@@ -265,30 +274,31 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     }
 
     private void loop(String job, Runnable round) {
+        Supplier<Boolean> attempt = () -> {
+            round.run();
+            return true;
+        };
         threads.add(Thread.ofPlatform().name(job.replace(' ', '-')).daemon().start(() -> {
             try {
                 while (!closed) {
-                    attempt(job, round);
+                    RETRY.call(environment, attempt, RuntimeException.class, failure -> goesOnAfter(job, failure));
+                    failures.remove(job);
                 }
-            } catch (CancellationException _) {
-                // Closed during a pause.
+            } catch (RuntimeException _) {
+                // Only closing ends the retries.
             }
         }));
     }
 
-    private void attempt(String job, Runnable round) {
-        try {
-            round.run();
-            failures.remove(job);
-        } catch (RuntimeException e) {
-            if (!closed) {
-                if (failures.put(job, describe(e)) == null) {
-                    boolean expected = e instanceof StoreException || e instanceof NoAnswerException;
-                    LOG.warn("Cannot {}, and will keep trying: {}", job, describe(e), expected ? null : e);
-                }
-                environment.sleep(PAUSE_AFTER_FAILURE);
-            }
+    private boolean goesOnAfter(String job, RuntimeException failure) {
+        if (closed) {
+            return false;
         }
+        if (failures.put(job, describe(failure)) == null) {
+            boolean expected = failure instanceof StoreException || failure instanceof NoAnswerException;
+            LOG.warn("Cannot {}, and will keep trying: {}", job, describe(failure), expected ? null : failure);
+        }
+        return true;
     }
 
     private static String describe(RuntimeException e) {

@@ -66,12 +66,17 @@ final class ProvenReads {
     }
 
     /** A proven read if one comes soon, and otherwise what the node has. */
-    Read orUnchecked(Database database, ReadOptions options, boolean mayAnswer, Function<Duration, Read> proven) {
+    private Read orUnchecked(
+            Database database, ReadOptions options, boolean mayAnswer, Function<Duration, Read> proven) {
+        return ifProvenSoon(mayAnswer, proven).orElseGet(() -> unchecked(database, options));
+    }
+
+    static Optional<Read> ifProvenSoon(boolean mayAnswer, Function<Duration, Read> proven) {
         try {
             if (mayAnswer) {
                 Read read = proven.apply(LIMIT_WHEN_CUT_OFF);
                 if (read.confirm()) {
-                    return read;
+                    return Optional.of(read);
                 }
             }
         } catch (ReadException e) {
@@ -79,7 +84,7 @@ final class ProvenReads {
                 throw e;
             }
         }
-        return unchecked(database, options);
+        return Optional.empty();
     }
 
     /** How long ago the source last held nothing beyond the snapshot, if its clock and this node's agree. */
@@ -124,7 +129,7 @@ final class ProvenReads {
     }
 
     /** Every snapshot that a read has shown was confirmed first, so this one is behind none of this node's. */
-    private Read unchecked(Database database, ReadOptions options) {
+    Read unchecked(Database database, ReadOptions options) {
         while (true) {
             MirrorSnapshot snapshot = follower.confirmed(database).orElseThrow(ProvenReads::starting);
             if (snapshot.position().isAtOrAfter(options.minPosition())) {

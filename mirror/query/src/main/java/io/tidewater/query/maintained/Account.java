@@ -7,6 +7,12 @@ final class Account {
     /** After a shape has failed to pay, its query must run for so many times the loss before the next try. */
     private static final int BACKOFF = 10;
 
+    /** A scan costs a processor its time, and also an analyst, whose time is worth more. */
+    private static final int WORTH_OF_A_SCAN = 8;
+
+    /** A shape is forgiven if its scans turn out to take so many times what it was judged by. */
+    private static final int MISJUDGED = 3;
+
     private static final double RATE_NANOS = Duration.ofSeconds(20).toNanos();
 
     record Figures(long hits, long misses, long upkeepNanos, long plainNanos) {}
@@ -21,6 +27,11 @@ final class Account {
     private long runs;
     private long spent;
     private long debt;
+    private long plainNanosWhenDropped;
+
+    // The scans that are under way, and the sum of their starts.
+    private long scanning;
+    private long scanStarts;
 
     // Since it was last started.
     private long invested;
@@ -34,17 +45,45 @@ final class Account {
         this.policy = policy;
     }
 
-    synchronized void hit() {
+    /** A part of a statement saves nothing if the rest of it is what takes the time. */
+    synchronized void hit(long nanos) {
+        long worth = WORTH_OF_A_SCAN * Math.clamp(plainNanos - nanos, -plainNanos, plainNanos);
         hits++;
-        saved += plainNanos;
-        credit = Math.min(maxCredit, credit + plainNanos);
+        saved = Math.max(0, saved + worth);
+        credit = Math.min(maxCredit, credit + worth);
     }
 
-    synchronized void missed(long nanos) {
+    synchronized void scanStarted(long nowNanos) {
         misses++;
         runs++;
-        spent += nanos;
-        timed(nanos);
+        scanning++;
+        scanStarts += nowNanos;
+    }
+
+    /** However it ended: a query that always runs out of time has the most to gain. */
+    synchronized void scanEnded(long startNanos, long nowNanos) {
+        scanning--;
+        scanStarts -= startNanos;
+        spent += nowNanos - startNanos;
+        timed(nowNanos - startNanos);
+        if (runs >= policy.minRuns() && spent / runs > MISJUDGED * plainNanosWhenDropped) {
+            debt = 0;
+        }
+    }
+
+    private long spentBy(long nowNanos) {
+        return spent + scanning * nowNanos - scanStarts;
+    }
+
+    /** The mean of the runs since it was last dropped. */
+    synchronized long meanNanos(long nowNanos) {
+        return spentBy(nowNanos) / Math.max(1, runs);
+    }
+
+    /** Forgets those runs. */
+    synchronized void startOver() {
+        runs = 0;
+        spent = 0;
     }
 
     /** The query took this long the plain way. */
@@ -53,9 +92,9 @@ final class Account {
     }
 
     /** Whether running the query has by now cost about what building the shape from so many rows would. */
-    synchronized boolean justifies(long rows) {
+    synchronized boolean justifies(long rows, long nowNanos) {
         return runs >= policy.minRuns()
-                && spent - debt
+                && spentBy(nowNanos) - debt
                         >= Math.max(
                                 policy.minSpent().toNanos(),
                                 rows * policy.buildPerRow().toNanos());
@@ -66,7 +105,7 @@ final class Account {
         saved = 0;
         cores = 0;
         ratedNanos = nowNanos;
-        maxCredit = Math.max(policy.credit().toNanos(), spent - debt);
+        maxCredit = Math.max(policy.credit().toNanos(), spentBy(nowNanos) - debt);
         credit = maxCredit;
     }
 
@@ -80,10 +119,23 @@ final class Account {
         return credit >= 0;
     }
 
+    /**
+     * While a shape answers, its scan is seldom timed, and its window may have filled since it was. Returns whether that is
+     * so, in which case the shape gets a fresh start.
+     */
+    synchronized boolean reconsider(long leastPlainNanos) {
+        boolean misjudged = leastPlainNanos > plainNanos + plainNanos / 2;
+        if (misjudged) {
+            plainNanos = leastPlainNanos;
+            credit = maxCredit;
+        }
+        return misjudged;
+    }
+
     synchronized void dropped() {
+        plainNanosWhenDropped = plainNanos;
         debt = BACKOFF * (saved > invested ? policy.minSpent().toNanos() : invested + debt / (BACKOFF / 2));
-        runs = 0;
-        spent = 0;
+        startOver();
         cores = 0;
     }
 

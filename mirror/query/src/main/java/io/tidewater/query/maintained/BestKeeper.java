@@ -1,5 +1,7 @@
 package io.tidewater.query.maintained;
 
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Sets;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
@@ -7,10 +9,16 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.scan.Batch;
+import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.split.Split;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.TopN;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,18 +27,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
 /**
- * Keeps the first rows of each key that has been asked for, with as many again in reserve. It knows their primary keys,
- * so it never reads an old row. A key whose reserve has run out is forgotten until it is asked for again.
+ * Keeps the first rows of each key, with as many again in reserve. It knows their primary keys, so it never reads an old
+ * row. A key that it lacks, or whose reserve has run out, is scanned for when it is next asked for.
  */
 final class BestKeeper implements Keeper {
     static final int MAX_LIMIT = 2000;
@@ -39,19 +47,25 @@ final class BestKeeper implements Keeper {
     private static final int MAX_WANTED = 4096;
     private static final int ROW_BYTES = 160;
 
+    /** A build keeps about so many rows of keys that nobody has asked for yet. */
+    private static final int MAX_UNASKED_ROWS = 100_000;
+
     private record Row(Object primaryKey, @Nullable Object[] values, long bytes) {}
 
     /**
      * @param rows in order: all of the key's rows that come no later than {@code last}
      * @param last null if the key has no others
      */
-    private record Buffer(List<Row> rows, @Nullable Row last) {}
+    private record Buffer(List<Row> rows, @Nullable Row last) {
+        static final Buffer EMPTY = new Buffer(List.of(), null);
+    }
 
     private final Shape shape;
     private final SortKey order;
     private final TableReader table;
     private final Layout layout;
     private final Allowance allowance;
+    private final int orderPlace;
     private final Comparator<Row> byOrder;
     private final int needed;
     private final int capacity;
@@ -61,6 +75,7 @@ final class BestKeeper implements Keeper {
 
     private final Map<Object, Object> keysByPrimaryKey = new HashMap<>();
     private PMap<Object, Buffer> buffers = HashTreePMap.empty();
+    private boolean built;
     private long bytes;
 
     BestKeeper(Shape shape, SortKey order, TableReader table, Allowance allowance) {
@@ -69,47 +84,100 @@ final class BestKeeper implements Keeper {
         this.table = table;
         this.allowance = allowance;
         layout = new Layout(List.of(table));
-        int column = table.table.used().indexOf((Slot) order.value());
-        byOrder = (left, right) -> Finishing.compare(order, left.values[column], right.values[column]);
+        orderPlace = table.table.used().indexOf((Slot) order.value());
+        byOrder = (left, right) -> Finishing.compare(order, left.values[orderPlace], right.values[orderPlace]);
         needed = Math.toIntExact(Math.max(1, shape.finishing().rowsNeeded(Evaluator.OF_CONSTANTS)));
         capacity = needed + Math.max(needed, MIN_RESERVE);
     }
 
     @Override
-    public State build(Snapshot at, long floor) {
-        return state();
+    public void build(Snapshot at, long floor) {
+        if (shape.keys().isEmpty()) {
+            wanted.add(List.of());
+            fill(at);
+        } else {
+            readBestFiles(at, floor);
+        }
+        built = true;
+    }
+
+    /** One pass serves most keys, where each would otherwise cost its first reader a scan. */
+    private void readBestFiles(Snapshot at, long floor) {
+        Optional<Filter> best = inBestFiles(at.plan(table.request(table.filter(floor))));
+        Map<Object, Draft> drafts = new HashMap<>();
+        allowance
+                .open(at.plan(table.request(Filter.and(table.filter(floor), best.orElse(Filter.TRUE)))))
+                .read(
+                        Filter.TRUE,
+                        block -> offer(
+                                block,
+                                key -> drafts.size() < MAX_UNASKED_ROWS / capacity
+                                        ? drafts.computeIfAbsent(key, _ -> new Draft(Buffer.EMPTY))
+                                        : drafts.get(key)));
+        drafts.forEach((key, draft) -> {
+            draft.trim();
+            draft.last = best.isEmpty() || draft.rows.isEmpty() ? draft.last : draft.rows.getLast();
+            keep(key, draft);
+        });
+    }
+
+    /** Passes the rows that come before all those of the other files. Empty if a build may read every file. */
+    private Optional<Filter> inBestFiles(Split split) {
+        Column column = split.table().column(table.columnId((Slot) order.value()));
+        Comparator<Value> rising = ValueOrder.of(column.type());
+        Function<Split.Slice, @Nullable Value> first = slice -> order.descending()
+                ? slice.part().stats(column).max()
+                : slice.part().stats(column).min();
+        long rows = 0;
+        for (Split.Slice slice : split.slices().stream()
+                .sorted(Comparator.comparing(
+                        first, Comparator.nullsFirst(order.descending() ? rising.reversed() : rising)))
+                .toList()) {
+            rows += slice.rows();
+            Value bound = first.apply(slice);
+            if (rows > allowance.builds().firstRowsRead() && bound != null) {
+                Filter before = order.descending()
+                        ? Filter.above(column.id(), bound, false)
+                        : Filter.below(column.id(), bound, false);
+                return Optional.of(order.nullsFirst() ? Filter.or(new Filter.IsNull(column.id()), before) : before);
+            }
+        }
+        return Optional.empty();
     }
 
     @Override
-    public State advance(Snapshot from, Snapshot to, long floor) {
-        var changes = new TableChanges(table, from, to, allowance);
-        Map<Object, Buffer> drafts = new HashMap<>();
+    public boolean isBuilt() {
+        return built;
+    }
+
+    @Override
+    public void advance(Tables from, Snapshot to, long floor) {
+        var changes = new TableChanges(table, Filter.TRUE, from, to, allowance);
+        Map<Object, Draft> drafts = new HashMap<>();
+        Function<Object, @Nullable Draft> draftOf = key -> {
+            Buffer buffer = buffers.get(key);
+            return buffer == null ? null : drafts.computeIfAbsent(key, _ -> new Draft(buffer));
+        };
         for (int i = 0; i < changes.rewritten().size(); i++) {
             Object primaryKey = primaryKey(changes.rewritten(), i);
             Object key = keysByPrimaryKey.get(primaryKey);
             if (key != null) {
-                draft(drafts, key).rows.removeIf(row -> row.primaryKey.equals(primaryKey));
+                Objects.requireNonNull(draftOf.apply(key)).rows.removeIf(row -> row.primaryKey.equals(primaryKey));
             }
         }
-        changes.written(
-                table.filter(floor),
-                block -> read(block, (key, row) -> {
-                    Buffer buffer = drafts.getOrDefault(key, buffers.get(key));
-                    if (buffer != null && (buffer.last == null || byOrder.compare(row, buffer.last) <= 0)) {
-                        drafts.put(key, grown(draft(drafts, key), row));
-                    }
-                }));
-        drafts.keySet().forEach(this::forget);
+        changes.written(table.filter(floor), block -> offer(block, draftOf));
+        // A row may have moved from one key to another, so all that have left are struck off first.
+        drafts.values().forEach(Draft::trim);
+        drafts.forEach((key, draft) -> forget(key, draft));
         drafts.forEach(this::keep);
-        return state();
     }
 
     @Override
-    public @Nullable State fill(Snapshot at) {
+    public boolean fill(Snapshot at) {
         wanted.removeIf(buffers::containsKey);
         Object key = wanted.stream().findAny().orElse(null);
         if (key == null) {
-            return null;
+            return false;
         }
         List<Expr> equalities = IntStream.range(0, shape.keys().size())
                 .mapToObj(i -> {
@@ -119,38 +187,40 @@ final class BestKeeper implements Keeper {
                 })
                 .toList();
         // One more than fits shows whether there are others.
-        var top = new TopN(
-                table.table.scan().column((Slot) order.value()).id(),
-                order.descending(),
-                order.nullsFirst(),
-                capacity + 1L);
+        var top = new TopN(table.columnId((Slot) order.value()), order.descending(), order.nullsFirst(), capacity + 1L);
         Filter filter = Filter.and(table.filter(Long.MIN_VALUE), table.filterOf(equalities));
-        Buffer[] found = {new Buffer(new ArrayList<>(), null)};
-        table.scan(
-                at,
-                new ScanRequest(table.schema.id(), false, table.columnIds, filter, top, List.of()),
-                block -> read(block, (_, row) -> {
-                    if (found[0].last == null || byOrder.compare(row, found[0].last) <= 0) {
-                        found[0] = grown(found[0], row);
-                    }
-                }));
-        keep(key, found[0]);
+        var request = new ScanRequest(table.schema.id(), false, table.columnIds, filter, top, List.of());
+        var draft = new Draft(Buffer.EMPTY);
+        Scan.Cursor cursor =
+                at.scan(List.of(request), allowance).getFirst().open().cursor();
+        for (Batch batch; !draft.tied && (batch = cursor.next()) != null; ) {
+            offer(new RowBlock(batch.columns()), _ -> draft);
+        }
+        draft.trim();
+        if (draft.tied) {
+            throw new IllegalStateException("too many rows tie in its order");
+        }
+        keep(key, draft);
         wanted.remove(key);
-        return state();
+        return true;
     }
 
-    private void read(RowBlock block, BiConsumer<Object, Row> reader) {
-        List<IntFunction<@Nullable Object>> keys =
-                layout.values(block, shape.keys().stream().map(Shape.Key::value).toList());
-        List<IntFunction<@Nullable Object>> columns = layout.values(block, table.table.used());
+    /** @param drafts gives null for a key that is not kept */
+    private void offer(RowBlock block, Function<Object, @Nullable Draft> drafts) {
+        Computed keys = layout.keys(block, shape, null);
+        List<@Nullable Draft> ofKeys = new ArrayList<>();
+        for (Object key : keys.values()) {
+            Preconditions.checkState(!Computed.isFailure(key), "a row has a key that cannot be read");
+            ofKeys.add(key == null ? null : drafts.apply(key));
+        }
+        List<Slot> slots = table.table.used();
         for (int i = 0; i < block.size(); i++) {
             int row = i;
-            Object key = Tuples.toMatch(keys.size(), column -> keys.get(column).apply(row));
-            if (key != null) {
-                @Nullable Object[] values = new Object[columns.size()];
-                Arrays.setAll(values, column -> columns.get(column).apply(row));
-                long size = ROW_BYTES + Tuples.bytes(Arrays.asList(values));
-                reader.accept(key, new Row(primaryKey(block, row), values, size));
+            Draft draft = ofKeys.get(keys.rows().ids[row]);
+            if (draft != null && draft.takes(layout.value(block, row, slots.get(orderPlace)))) {
+                @Nullable Object[] values = new Object[slots.size()];
+                Arrays.setAll(values, column -> layout.value(block, row, slots.get(column)));
+                draft.add(new Row(primaryKey(block, row), values, ROW_BYTES + Tuples.bytes(Arrays.asList(values))));
             }
         }
     }
@@ -158,31 +228,6 @@ final class BestKeeper implements Keeper {
     private Object primaryKey(RowBlock block, int row) {
         return Objects.requireNonNull(
                 Tuples.of(table.keyWidth(), i -> block.column(i).value(row)));
-    }
-
-    /** A copy that may be changed. */
-    private Buffer draft(Map<Object, Buffer> drafts, Object key) {
-        return drafts.computeIfAbsent(key, _ -> {
-            Buffer before = Objects.requireNonNull(buffers.get(key));
-            return new Buffer(new ArrayList<>(before.rows), before.last);
-        });
-    }
-
-    private Buffer grown(Buffer draft, Row row) {
-        draft.rows.add(row);
-        return draft.rows.size() > 2 * (capacity + MAX_TIES) ? trimmed(draft) : draft;
-    }
-
-    private Buffer trimmed(Buffer draft) {
-        draft.rows.sort(byOrder);
-        if (draft.rows.size() <= capacity) {
-            return draft;
-        }
-        int end = endOfTies(draft.rows, capacity);
-        if (end > capacity + MAX_TIES) {
-            throw new IllegalStateException("too many rows tie in its order");
-        }
-        return new Buffer(new ArrayList<>(draft.rows.subList(0, end)), draft.rows.get(end - 1));
     }
 
     /** How many rows come no later than the last of the first {@code count}. */
@@ -194,43 +239,91 @@ final class BestKeeper implements Keeper {
         return end;
     }
 
-    private void forget(Object key) {
+    /** Strikes off the rows that the key is about to lose. */
+    private void forget(Object key, Draft draft) {
+        Set<Row> staying = Sets.newIdentityHashSet();
+        staying.addAll(draft.suffices() ? draft.rows : List.of());
         for (Row row : Objects.requireNonNull(buffers.get(key)).rows) {
-            keysByPrimaryKey.remove(row.primaryKey);
-            bytes -= row.bytes;
+            if (!staying.contains(row)) {
+                keysByPrimaryKey.remove(row.primaryKey);
+                bytes -= row.bytes;
+            }
         }
         bytes -= ROW_BYTES + Tuples.bytes(key);
         buffers = buffers.minus(key);
     }
 
-    private void keep(Object key, Buffer draft) {
-        Buffer buffer = trimmed(draft);
-        if (buffer.last != null && buffer.rows.size() < needed) {
-            return;
+    /** @param draft trimmed */
+    private void keep(Object key, Draft draft) {
+        if (draft.suffices()) {
+            for (Row row : draft.rows) {
+                bytes += keysByPrimaryKey.putIfAbsent(row.primaryKey, key) == null ? row.bytes : 0;
+            }
+            bytes += ROW_BYTES + Tuples.bytes(key);
+            buffers = buffers.plus(key, new Buffer(List.copyOf(draft.rows), draft.last));
         }
-        for (Row row : buffer.rows) {
-            keysByPrimaryKey.put(row.primaryKey, key);
-            bytes += row.bytes;
-        }
-        bytes += ROW_BYTES + Tuples.bytes(key);
-        buffers = buffers.plus(key, buffer);
     }
 
-    private State state() {
+    @Override
+    public State state() {
         allowance.hold(bytes);
         Map<Object, Buffer> now = buffers;
         return (question, _) -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
-            Object key = question.key();
-            Buffer buffer = key == null ? new Buffer(List.of(), null) : now.get(key);
-            if (buffer == null) {
-                if (key != null && wanted.size() < MAX_WANTED) {
-                    wanted.add(key);
+            for (Object key : question.keys()) {
+                Buffer buffer = now.get(key);
+                if (buffer == null) {
+                    if (wanted.size() < MAX_WANTED) {
+                        question.keys().stream().limit(MAX_WANTED).forEach(wanted::add);
+                    }
+                    return null;
                 }
-                return null;
+                buffer.rows.subList(0, endOfTies(buffer.rows, needed)).forEach(row -> rows.add(row.values));
             }
-            buffer.rows.subList(0, endOfTies(buffer.rows, needed)).forEach(row -> rows.add(row.values));
             return rows;
         };
+    }
+
+    /** A buffer that is being changed. */
+    private final class Draft {
+        final List<Row> rows;
+
+        @Nullable
+        Row last;
+
+        /** So many rows tie that it has given up. */
+        boolean tied;
+
+        private int room = 2 * capacity;
+
+        Draft(Buffer before) {
+            rows = new ArrayList<>(before.rows);
+            last = before.last;
+        }
+
+        boolean takes(@Nullable Object place) {
+            return !tied && (last == null || Finishing.compare(order, place, last.values[orderPlace]) <= 0);
+        }
+
+        void add(Row row) {
+            rows.add(row);
+            if (rows.size() > room) {
+                trim();
+                room = 2 * Math.max(capacity, rows.size());
+            }
+        }
+
+        void trim() {
+            rows.sort(byOrder);
+            if (rows.size() > capacity) {
+                rows.subList(endOfTies(rows, capacity), rows.size()).clear();
+                last = rows.getLast();
+                tied |= rows.size() > capacity + MAX_TIES;
+            }
+        }
+
+        boolean suffices() {
+            return !tied && (last == null || rows.size() >= needed);
+        }
     }
 }

@@ -6,10 +6,10 @@ import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.shape.Shape.Fold;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.Bits;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class Cells {
 
     private final int[] values;
 
-    Cells(List<Shape.Total> totals, Predicate<Expr> isNeverNull) {
+    Cells(List<Shape.Total> totals, Predicate<Expr> isNeverNull, long grain) {
         this.totals = totals;
         counts = new int[totals.size()];
         values = new int[totals.size()];
@@ -39,38 +39,53 @@ final class Cells {
                 values[i] = ++last;
             }
         }
-        form = new Entries.Form(sums, last - sums);
+        form = new Entries.Form(sums, last - sums, grain);
     }
 
-    /** Makes {@code row} the totals of no value. */
-    void clear(long[] row) {
-        Arrays.fill(row, 0, 1 + form.sums(), 0);
-        Arrays.fill(row, 1 + form.sums(), row.length, Long.MAX_VALUE);
+    /** Whether the total is the number of rows. */
+    boolean hasNoCell(int total) {
+        return values[total] == 0;
     }
 
-    /** @param sign -1 if the row is being taken away */
-    void set(long[] row, int total, @Nullable Object value, int sign) {
-        if (value == null && counts[total] != 0) {
-            return;
+    /**
+     * Makes the columns of a total's cells.
+     *
+     * @param encoded its argument in each row
+     * @param absent a bit for each row that adds nothing to it
+     */
+    void fill(long[][] columns, int total, long[] encoded, long[] absent) {
+        Fold fold = totals.get(total).fold();
+        if (counts[total] != 0) {
+            long[] present = new long[encoded.length];
+            for (int row = 0; row < present.length; row++) {
+                present[row] = Bits.get(absent, row) ? 0 : 1;
+            }
+            columns[counts[total] - 1] = present;
         }
-        Objects.requireNonNull(value);
-        row[counts[total]] = sign;
-        Shape.Total spec = totals.get(total);
-        row[values[total]] = switch (spec.fold()) {
-            case COUNT -> sign;
-            case SUM -> Math.multiplyExact(encode(value, spec), sign);
-            case MIN -> encode(value, spec);
-            case MAX -> ~encode(value, spec);
-        };
+        if (fold != Fold.COUNT && fold != Fold.MAX && Bits.count(absent) == 0) {
+            columns[values[total] - 1] = encoded;
+        } else if (fold != Fold.COUNT) {
+            long[] column = new long[encoded.length];
+            long none = fold == Fold.SUM ? 0 : Long.MAX_VALUE;
+            long flip = fold == Fold.MAX ? -1 : 0;
+            for (int row = 0; row < column.length; row++) {
+                column[row] = Bits.get(absent, row) ? none : encoded[row] ^ flip;
+            }
+            columns[values[total] - 1] = column;
+        }
     }
 
-    private static long encode(Object value, Shape.Total total) {
-        return switch (value) {
-            case Boolean truth -> truth ? 1 : 0;
-            case BigDecimal number ->
-                number.scaleByPowerOfTen(total.slot().type().scale()).longValueExact();
-            default -> (Long) value;
-        };
+    long encode(Object value, int total) {
+        Shape.Total spec = totals.get(total);
+        return spec.fold() == Fold.COUNT
+                ? 0
+                : switch (value) {
+                    case Boolean truth -> truth ? 1 : 0;
+                    case Double number -> ValueOrder.FLOATS.rank(Double.doubleToLongBits(number));
+                    case BigDecimal number ->
+                        number.scaleByPowerOfTen(spec.slot().type().scale()).longValueExact();
+                    default -> (Long) value;
+                };
     }
 
     /** @param at where a group's totals begin */
@@ -80,6 +95,12 @@ final class Cells {
 
     /** A long that is ordered as the total's value is, unless that is null. */
     long rank(long[] all, int at, int total) {
+        long encoded = encoded(all, at, total);
+        // The two zeros of a float are equal.
+        return encoded == -1 && totals.get(total).slot().type().kind().isFloat() ? 0 : encoded;
+    }
+
+    private long encoded(long[] all, int at, int total) {
         long cell = all[at + values[total]];
         return totals.get(total).fold() == Fold.MAX ? ~cell : cell;
     }
@@ -90,9 +111,11 @@ final class Cells {
             return null;
         }
         SqlType type = totals.get(total).slot().type();
-        long value = rank(all, at, total);
+        long value = encoded(all, at, total);
         if (type.is(Kind.BOOL)) {
             return value != 0;
+        } else if (type.kind().isFloat()) {
+            return Double.longBitsToDouble(ValueOrder.FLOATS.unrank(value));
         }
         return type.isFixed() ? BigDecimal.valueOf(value, type.scale()) : (Object) value;
     }

@@ -13,8 +13,12 @@ final class Entries {
     static final int FIRST_CELL = 2;
     private static final int GROUP_BITS = 24;
 
-    /** A group's totals have the form of an entry without its time. */
-    record Form(int sums, int minima) {
+    /**
+     * A group's totals have the form of an entry without its time.
+     *
+     * @param grain of which all times are multiples. Unless it is 1, many entries are alike.
+     */
+    record Form(int sums, int minima, long grain) {
         int stride() {
             return FIRST_CELL + sums + minima;
         }
@@ -22,6 +26,15 @@ final class Entries {
         /** Of one group's totals: its count, and then its cells. */
         int width() {
             return stride() - 1;
+        }
+
+        /** Adds one group's totals to another's. */
+        void add(long[] totals, int group, long[] into, int other) {
+            for (int i = 0; i < width(); i++) {
+                long cell = totals[group * width() + i];
+                int at = other * width() + i;
+                into[at] = i <= sums ? Math.addExact(into[at], cell) : Math.min(into[at], cell);
+            }
         }
 
         long[] noTotals(int groups) {
@@ -80,10 +93,33 @@ final class Entries {
         return (int) data[entry * stride + 1] & (MAX_GROUPS - 1);
     }
 
-    void add(long time, long count, int group, long[] cells, int firstCell) {
-        if (end == data.length) {
-            data = Arrays.copyOf(data, Math.multiplyExact(size() + size() / 4 + 4, stride));
+    /** A group's totals: its count, and then its cells. */
+    long[] totals(int entry) {
+        long[] totals = Arrays.copyOfRange(data, entry * stride + 1, (entry + 1) * stride);
+        totals[0] = count(entry);
+        return totals;
+    }
+
+    /** Makes room for so many more. */
+    void reserve(int more) {
+        if (end + (long) more * stride > data.length) {
+            data = Arrays.copyOf(data, Math.multiplyExact(size() + Math.max(more, size() / 4 + 2), stride));
         }
+    }
+
+    /** @param sign -1 if the row is being taken away */
+    void addRow(long time, int sign, int group, long[][] cells, int row) {
+        reserve(1);
+        data[end] = time;
+        data[end + 1] = ((long) sign << GROUP_BITS) | group;
+        for (int i = 0; i < cells.length; i++) {
+            data[end + FIRST_CELL + i] = i < form.sums ? Math.multiplyExact(cells[i][row], sign) : cells[i][row];
+        }
+        end += stride;
+    }
+
+    void add(long time, long count, int group, long[] cells, int firstCell) {
+        reserve(1);
         data[end] = time;
         data[end + 1] = Math.multiplyExact(count, MAX_GROUPS) | group;
         for (int i = FIRST_CELL; i < stride; i++) {

@@ -19,6 +19,7 @@ final class Groups {
     private @Nullable Object[] tuples = new Object[2];
     private int size;
     private long bytes;
+    private int failed = -1;
 
     /**
      * Holds an integer, a time or a short Latin-1 text in the slot itself, where a map would miss the cache four times. A slot
@@ -27,6 +28,22 @@ final class Groups {
     private long[] slots = NONE;
 
     private @Nullable Map<@Nullable Object, Integer> others;
+
+    private final @Nullable Rollup rollup;
+
+    /** @param rollup null unless the query counts distinct values */
+    Groups(@Nullable Rollup rollup) {
+        this.rollup = rollup;
+    }
+
+    /** One without any groups, for the same query. */
+    Groups emptied() {
+        return new Groups(rollup == null ? null : rollup.emptied());
+    }
+
+    Rollup.@Nullable View rollup() {
+        return rollup == null ? null : rollup.view();
+    }
 
     int number(@Nullable Object tuple) {
         if (size <= FEW) {
@@ -49,6 +66,10 @@ final class Groups {
             throw new IllegalStateException("one key has too many groups");
         } else if (size == tuples.length) {
             tuples = Arrays.copyOf(tuples, 2 * size);
+        }
+        failed = Computed.isFailure(tuple) ? size : failed;
+        if (rollup != null) {
+            rollup.add(tuple);
         }
         tuples[size++] = tuple;
         bytes += Tuples.bytes(tuple) + (size > FEW ? INDEX_ENTRY_BYTES : 0);
@@ -97,6 +118,11 @@ final class Groups {
     @Nullable
     Object[] tuples() {
         return tuples;
+    }
+
+    /** The number of the group of rows for which something fails, or -1. */
+    int failed() {
+        return failed;
     }
 
     int size() {

@@ -17,13 +17,23 @@ interface Keeper {
         List<@Nullable Object[]> rows(Question question, Evaluator evaluator);
     }
 
-    State build(Snapshot at, long floor);
+    /** Takes in more of the rows, at the position that it stands at. A long build so never holds on to one snapshot. */
+    void build(Snapshot at, long floor);
 
-    /** @throws RebuildException if the changes cannot be followed */
-    State advance(Snapshot from, Snapshot to, long floor);
+    boolean isBuilt();
 
-    /** Adds some of what readers have missed, at the position of the last state. Null if they have missed nothing. */
-    default @Nullable State fill(Snapshot at) {
-        return null;
+    /**
+     * Moves what it has taken in so far to a later position.
+     *
+     * @throws RebuildException if the changes cannot be followed
+     */
+    void advance(Tables from, Snapshot to, long floor);
+
+    /** It answers for all rows only once the keeper is built. */
+    State state();
+
+    /** Adds some of what readers have missed, at the position that it stands at. False if they have missed nothing. */
+    default boolean fill(Snapshot at) {
+        return false;
     }
 }

@@ -5,13 +5,16 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.shape.Finishing;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,18 @@ public final class KeptShape implements Upkeep.Listener {
     private static final Duration PATIENCE = Duration.ofMillis(100);
 
     private static final Duration MAX_PATIENCE = Duration.ofSeconds(2);
+
+    private static final int CROWD = 64;
+    private static final Duration CROWD_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
+
+    /** A long build is not worth it for a query that an index answers this fast. */
+    private static final long FAST_BY_INDEX_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Few scans are faster. */
+    private static final long SCAN_NANOS_PER_ROW = 3;
+
+    private static final String UNPROVEN = "it has not yet run for as long as building it would take";
 
     private static final long IDLE_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -52,16 +67,20 @@ public final class KeptShape implements Upkeep.Listener {
     /** More runs would only wait for the engine. Here they can still get the shape, once it is built. */
     private final Semaphore scans;
 
-    private final Semaphore queueForScans = new Semaphore(64);
+    private final Semaphore queueForScans = new Semaphore(CROWD);
 
     /** The plain path could not carry all the runs that wait for a state, so only a few take it at once. */
     private final Semaphore scansWhileAwaited;
 
+    private final AtomicInteger awaitingState = new AtomicInteger();
+
     private volatile @Nullable Upkeep upkeep;
-    private volatile String reason = "it has not yet run for as long as building it would take";
+    private volatile String reason = UNPROVEN;
     private volatile boolean barred;
     private volatile long askedNanos;
     private volatile long rowsToBuild;
+    private volatile boolean lookedForCheckpoint;
+    private volatile long checkedNanos;
 
     KeptShape(long id, Recurring query, MaintainedQueries node) {
         this.id = id;
@@ -84,46 +103,74 @@ public final class KeptShape implements Upkeep.Listener {
         }
         long start = environment.nanoTime();
         askedNanos = start;
-        if (question.key() != null && query.shape().window().isPresent()) {
-            reach.note(question.from(), start);
-        }
+        noteReach(question);
+        // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
+        Cancellation waiting = run.cancellation().and(() -> noteReach(question));
         boolean untold = false;
         while (true) {
             Upkeep now = upkeep;
             if (untold || now == null || now.isStopped() || !query.holdsAt(snapshot)) {
-                if (awaitScan()) {
+                if (awaitScan(start)) {
                     return miss(snapshot, plain, scans);
                 }
             } else {
-                CompletableFuture<Void> progress = now.progress();
                 NavigableMap<Position, Keeper.State> states = now.states();
                 if (!states.isEmpty() && !snapshot.position().isAfter(states.lastKey())) {
-                    Finishing.Rows rows = rows(states.get(snapshot.position()), question, run.evaluator());
-                    if (rows != null) {
-                        account.hit();
-                        return found.apply(rows);
-                    }
-                    if (snapshot.position().isBefore(states.firstKey())) {
+                    Keeper.State state = states.get(snapshot.position());
+                    if (state == null) {
                         // Otherwise all that had to wait would need the plain path, and make the next ones wait.
                         run.moveOn().run();
                     }
+                    long[] begun = {0};
+                    Optional<Finishing.Rows> rows = run.inTurn().apply(() -> {
+                        begun[0] = environment.nanoTime();
+                        return Optional.ofNullable(rows(state, question, run.evaluator()));
+                    });
+                    if (rows.isPresent()) {
+                        T answer = found.apply(rows.get());
+                        account.hit(environment.nanoTime() - begun[0]);
+                        return answer;
+                    }
                     untold = true;
-                } else if ((states.isEmpty() || environment.nanoTime() - start >= patienceNanos())
+                } else if (!isCrowded()
+                        && ((states.isEmpty() && !isLong()) || environment.nanoTime() - start >= patienceNanos())
                         && scansWhileAwaited.tryAcquire()) {
                     return miss(snapshot, plain, scansWhileAwaited);
                 } else {
-                    now.expect(snapshot.position());
-                    environment.await(progress, PATIENCE);
+                    awaitState(now, snapshot.position(), waiting);
                 }
             }
-            run.cancellation().check();
+            waiting.check();
+        }
+    }
+
+    private void noteReach(Question question) {
+        if (!question.keys().isEmpty() && query.shape().window().isPresent()) {
+            reach.note(question, environment.nanoTime());
+        }
+    }
+
+    /** Scans would answer few of so many, and take the cores from the upkeep that can answer all. */
+    @Override
+    public boolean isCrowded() {
+        return awaitingState.get() > CROWD;
+    }
+
+    private void awaitState(Upkeep from, Position position, Cancellation cancellation) {
+        awaitingState.incrementAndGet();
+        try {
+            var _ = Waits.inCrowd(
+                    environment, from.reaching(position), cancellation, isCrowded() ? CROWD_PATIENCE : PATIENCE);
+        } finally {
+            awaitingState.decrementAndGet();
         }
     }
 
     /** A timed wait that ends walks the semaphore's whole queue, so most of a crowd waits outside it. */
-    private boolean awaitScan() {
+    private boolean awaitScan(long startNanos) {
         if (!queueForScans.tryAcquire()) {
-            environment.sleep(PATIENCE.multipliedBy(2));
+            long waited = environment.nanoTime() - startNanos;
+            environment.sleep(Duration.ofNanos(Math.clamp(waited, PATIENCE.toNanos(), LONGEST_SLEEP.toNanos())));
             return false;
         }
         try {
@@ -135,7 +182,12 @@ public final class KeptShape implements Upkeep.Listener {
 
     /** A scan would only slow the upkeep down, unless the wait has already been as long as the scan will be. */
     private long patienceNanos() {
-        return Math.clamp(account.figures().plainNanos(), PATIENCE.toNanos(), MAX_PATIENCE.toNanos());
+        long scan = account.figures().plainNanos();
+        // A scan of all history that was cancelled took longer than it seems, and a client that gave up on it will
+        // again.
+        return isLong()
+                ? Math.max(2 * scan, PATIENCE.toNanos())
+                : Math.clamp(scan, PATIENCE.toNanos(), MAX_PATIENCE.toNanos());
     }
 
     /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
@@ -158,15 +210,26 @@ public final class KeptShape implements Upkeep.Listener {
 
     private <T> T miss(Snapshot snapshot, Supplier<T> plain) {
         long start = environment.nanoTime();
+        account.scanStarted(start);
         try {
+            considerIfDue(snapshot);
             return plain.get();
         } finally {
-            // A query that always runs out of time has the most to gain.
-            account.missed(environment.nanoTime() - start);
-            if (upkeep == null && !barred && query.holdsAt(snapshot) && account.justifies(rowsToBuild)) {
-                consider(snapshot);
-            }
+            account.scanEnded(start, environment.nanoTime());
+            considerIfDue(snapshot);
         }
+    }
+
+    private void considerIfDue(Snapshot snapshot) {
+        if (upkeep == null && !barred && query.holdsAt(snapshot) && isDue()) {
+            consider(snapshot);
+        }
+    }
+
+    /** Starting from a checkpoint costs little, however many rows it stands for. */
+    private boolean isDue() {
+        boolean mayBeStored = isLong() && query.canBeStored() && !lookedForCheckpoint;
+        return account.justifies(mayBeStored ? 0 : rowsToBuild, environment.nanoTime());
     }
 
     private synchronized void consider(Snapshot snapshot) {
@@ -174,40 +237,55 @@ public final class KeptShape implements Upkeep.Listener {
             return;
         }
         try {
-            rowsToBuild = query.rowsToBuild(snapshot, reach.floor());
+            rowsToBuild = query.rowsToBuild(snapshot, reach.floor(), node.policy.builds());
         } catch (RuntimeException e) {
             reason = String.valueOf(e.getMessage());
             account.dropped();
             return;
         }
-        if (account.justifies(rowsToBuild) && node.admit(this, query.database())) {
-            account.started(environment.nanoTime());
-            var started = new Upkeep(query, node.mirror, environment, node.policy, reach::floor, this);
+        long now = environment.nanoTime();
+        if (isLong()
+                && query.hasIndex(snapshot)
+                && (query.awaitsIndex(snapshot) || account.meanNanos(now) < FAST_BY_INDEX_NANOS)) {
+            reason = Recurring.INDEXED;
+            account.startOver();
+        } else if (isDue() && node.admit(this, query.database())) {
+            boolean mayScan = account.justifies(rowsToBuild, now);
+            account.started(now);
+            checkedNanos = now;
+            var started = new Upkeep(query, node, isLong(), reach, this);
             upkeep = started;
-            Thread.ofPlatform().name("shape-" + id).daemon().start(() -> keep(started));
+            node.start("shape-" + id, () -> keep(started, mayScan));
         }
     }
 
-    private void keep(Upkeep started) {
-        String why = "it failed";
+    private void keep(Upkeep started, boolean mayScan) {
+        Optional<String> why = Optional.of("it failed");
         try {
-            why = started.run();
+            why = started.run(mayScan);
         } catch (RuntimeException e) {
-            why = e instanceof ArithmeticException ? "a total does not fit 64 bits" : String.valueOf(e.getMessage());
+            why = Optional.of(
+                    e instanceof ArithmeticException ? "a total does not fit 64 bits" : String.valueOf(e.getMessage()));
         } finally {
-            LOG.info("Dropped shape {}: {}.", id, why);
-            reason = barred ? reason : "it was dropped: " + why;
-            account.dropped();
-            rowsToBuild = 0;
+            lookedForCheckpoint = why.isEmpty();
+            why.ifPresent(this::dropped);
             node.release(this);
             upkeep = null;
         }
     }
 
+    private void dropped(String why) {
+        LOG.info("Dropped shape {}: {}.", id, why);
+        reason = barred ? reason : "it was dropped: " + why;
+        account.dropped();
+        rowsToBuild = 0;
+    }
+
     @Override
     public void worked(long cpuNanos, boolean building) {
         long now = environment.nanoTime();
-        if (!account.worked(cpuNanos, building, now)) {
+        // A crowd that waits has saved nothing yet, but is about to.
+        if (!account.worked(cpuNanos, building, now) && !isCrowded() && !isMisjudged()) {
             drop("its upkeep cost more than it saved");
         } else if (now - askedNanos > IDLE_NANOS) {
             drop("nobody has run it lately");
@@ -215,9 +293,29 @@ public final class KeptShape implements Upkeep.Listener {
         node.keepWithinCores();
     }
 
+    private boolean isMisjudged() {
+        return node.mirror
+                .latest(query.database())
+                .filter(query::holdsAt)
+                .map(now -> query.rowsToBuild(now, reach.floor(), node.policy.builds()))
+                .filter(rows -> account.reconsider(rows * SCAN_NANOS_PER_ROW))
+                .isPresent();
+    }
+
     @Override
     public void grew() {
         node.keepWithinMemory();
+    }
+
+    /** Whether so many times the length of its scan have passed since it was started or last checked. */
+    public boolean hasRested(int times) {
+        return environment.nanoTime() - checkedNanos
+                >= times * account.figures().plainNanos();
+    }
+
+    /** One of its answers is about to be computed the plain way too. */
+    public void checking() {
+        checkedNanos = environment.nanoTime();
     }
 
     /** One of its answers was also computed the plain way, in this time. */
@@ -257,14 +355,20 @@ public final class KeptShape implements Upkeep.Listener {
         return barred;
     }
 
-    long rowsToBuild() {
-        return rowsToBuild;
+    boolean isLong() {
+        return rowsToBuild > node.policy.builds().longRows();
     }
 
     /** The least bound that it can answer for, if it is running. */
     long floor() {
         Upkeep now = upkeep;
         return now == null ? Long.MAX_VALUE : now.floor();
+    }
+
+    /** Whether it is running, and keeps what the run needs. */
+    boolean covers(Question question) {
+        Upkeep now = upkeep;
+        return now != null && now.floor() <= question.from() && question.isAlignedTo(now.grain());
     }
 
     long bytes() {

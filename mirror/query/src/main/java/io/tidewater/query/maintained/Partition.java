@@ -2,8 +2,11 @@ package io.tidewater.query.maintained;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The totals of one key at one position, in buckets by rising time. It never changes, and shares most with the next. */
@@ -13,6 +16,7 @@ final class Partition {
     /** Visiting a bucket costs about as much as adding so many entries, besides those of its totals. */
     private static final int BUCKET_COST = 64;
 
+    private static final int SAMPLES_PER_BUCKET = 32;
     private static final int MAX_BUCKET_ROWS = 32_768;
 
     /** A bucket with minima is summed anew whenever it loses a row. */
@@ -20,27 +24,33 @@ final class Partition {
 
     final Groups groups;
     final long bytes;
+    final Rollup.@Nullable View rollup;
     private final Entries.Form form;
     private final List<Bucket> buckets;
     private final @Nullable Object[] tuples;
     private final int groupCount;
+    private final int failedGroup;
     private final long entries;
 
-    Partition(Entries.Form form) {
-        this(form, new Groups(), List.of());
+    /** @param groups empty */
+    Partition(Entries.Form form, Groups groups) {
+        this(form, groups, List.of());
     }
 
+    /** Takes over the list. */
     private Partition(Entries.Form form, Groups groups, List<Bucket> buckets) {
         this.form = form;
         this.groups = groups;
-        this.buckets = List.copyOf(buckets);
+        this.buckets = buckets;
         tuples = groups.tuples();
         groupCount = groups.size();
+        rollup = groups.rollup();
+        failedGroup = groups.failed();
         long heap = OWN_BYTES + groups.bytes();
         long count = 0;
         for (Bucket bucket : buckets) {
-            heap += bucket.rows().bytes() + bucket.totals().bytes();
-            count += bucket.rows().size() + bucket.totals().size();
+            heap += bucket.bytes();
+            count += bucket.size();
         }
         bytes = heap;
         entries = count;
@@ -48,6 +58,11 @@ final class Partition {
 
     boolean isEmpty() {
         return entries == 0;
+    }
+
+    /** See {@link Groups#failed}. */
+    int failedGroup() {
+        return failedGroup;
     }
 
     @Nullable
@@ -64,6 +79,13 @@ final class Partition {
         return totals;
     }
 
+    /** Entries that together are all that it holds. */
+    List<Entries> contents() {
+        return buckets.stream()
+                .map(bucket -> bucket.rows().size() > 0 ? bucket.rows() : bucket.totals())
+                .toList();
+    }
+
     /** For a shape that keeps no rows. */
     Partition summedWith(Entries more) {
         Bucket only = buckets.isEmpty() ? Bucket.empty(form) : buckets.getFirst();
@@ -76,22 +98,23 @@ final class Partition {
                 (long) Math.sqrt((double) (entries + more.size()) * (groups.size() + BUCKET_COST)),
                 BUCKET_COST,
                 form.minima() > 0 ? MAX_BUCKET_ROWS_WITH_MINIMA : MAX_BUCKET_ROWS);
-        List<Bucket> open = new ArrayList<>(buckets);
+        List<Bucket> open = new ArrayList<>(buckets.size() + 1);
+        open.addAll(buckets);
         if (open.isEmpty() || open.getLast().rows().size() >= target) {
             open.add(Bucket.empty(form));
         }
         long[] ends = new long[open.size() - 1];
         Arrays.setAll(ends, i -> open.get(i).last());
-        List<Bucket> next = new ArrayList<>();
-        for (Bucket bucket : distribute(more, open, ends, floor)) {
-            if (bucket.rows().size() > 2 * target && bucket.first() < bucket.last()) {
-                next.addAll(split(bucket, target, floor));
-            } else {
-                next.add(bucket);
+        distribute(more, open, ends, floor);
+        for (int i = open.size() - 1; i >= 0; i--) {
+            Bucket bucket = open.get(i);
+            if (bucket.size() > 2 * target && bucket.rows().size() > 2 * target && bucket.first() < bucket.last()) {
+                open.remove(i);
+                open.addAll(i, split(bucket, target, floor));
             }
         }
-        next.removeIf(bucket -> bucket.rows().size() == 0 || bucket.last() < floor);
-        return with(next);
+        open.removeIf(bucket -> bucket.size() == 0 || bucket.last() < floor);
+        return with(open);
     }
 
     /** Itself, unless much of what it holds is below the floor. */
@@ -109,51 +132,56 @@ final class Partition {
     }
 
     /** @param ends the greatest time for each bucket but the last */
-    private List<Bucket> distribute(Entries more, List<Bucket> into, long[] ends, long floor) {
-        @Nullable Entries[] grown = new Entries[into.size()];
-        for (int entry = 0; entry < more.size(); entry++) {
+    private void distribute(Entries more, List<Bucket> into, long[] ends, long floor) {
+        int[] places = new int[more.size()];
+        int[] counts = new int[into.size()];
+        for (int entry = 0; entry < places.length; entry++) {
             long time = more.time(entry);
             int found =
                     ends.length == 0 || time > ends[ends.length - 1] ? ends.length : Arrays.binarySearch(ends, time);
-            int place = found < 0 ? -found - 1 : found;
+            places[entry] = found < 0 ? -found - 1 : found;
+            counts[places[entry]]++;
+        }
+        @Nullable Entries[] grown = new Entries[into.size()];
+        for (int entry = 0; entry < places.length; entry++) {
+            int place = places[entry];
             Entries rows = grown[place];
             if (rows == null) {
                 rows = into.get(place).rows().reopened();
+                rows.reserve(counts[place]);
                 grown[place] = rows;
             }
             rows.add(more, entry, more.group(entry));
         }
-        List<Bucket> result = new ArrayList<>(into);
         for (int i = 0; i < grown.length; i++) {
             Entries rows = grown[i];
             if (rows != null) {
-                result.set(i, into.get(i).grownTo(rows, groups.size(), floor));
+                into.set(i, into.get(i).grownTo(rows, groups.size(), floor));
             }
         }
-        return result;
     }
 
     /** Rows of one time stay together. A time that has very many gets a bucket of its own, which is never an edge. */
     private List<Bucket> split(Bucket bucket, int target, long floor) {
-        Entries rows = bucket.rows().netted(floor);
-        long[] times =
-                IntStream.range(0, rows.size()).mapToLong(rows::time).sorted().toArray();
-        long[] ends = IntStream.iterate(target, i -> i < times.length, i -> i + target)
-                .flatMap(i -> times[i - target] == times[i] ? IntStream.of(before(times, i), i) : IntStream.of(i))
-                .mapToLong(i -> times[i])
+        Entries rows = bucket.removals() == 0 && form.minima() == 0 && form.grain() == 1
+                ? bucket.rows()
+                : bucket.rows().netted(floor);
+        int stride = target / SAMPLES_PER_BUCKET;
+        long[] times = IntStream.range(0, rows.size() / stride)
+                .mapToLong(i -> rows.time(i * stride))
+                .sorted()
+                .toArray();
+        long[] ends = IntStream.iterate(SAMPLES_PER_BUCKET, i -> i < times.length, i -> i + SAMPLES_PER_BUCKET)
+                .mapToObj(i -> times[i - SAMPLES_PER_BUCKET] == times[i] && times[i] > Long.MIN_VALUE
+                        ? LongStream.of(times[i] - 1, times[i])
+                        : LongStream.of(times[i]))
+                .flatMapToLong(Function.identity())
                 .distinct()
                 .sorted()
                 .toArray();
-        List<Bucket> empty = IntStream.rangeClosed(0, ends.length)
-                .mapToObj(_ -> Bucket.empty(form))
-                .toList();
-        return distribute(rows, empty, ends, floor);
-    }
-
-    /** The place of a time just before the one at {@code index}, or of the first. */
-    private static int before(long[] times, int index) {
-        int found = Arrays.binarySearch(times, 0, index, times[index] - 1);
-        return Math.max(0, found < 0 ? -found - 2 : found);
+        List<Bucket> parts = new ArrayList<>(Collections.nCopies(ends.length + 1, Bucket.empty(form)));
+        distribute(rows, parts, ends, floor);
+        return parts;
     }
 
     /** Forgets the groups that have no entries, once they are the most. */
@@ -162,7 +190,7 @@ final class Partition {
         if (groups.size() <= 2 * same.entries + BUCKET_COST) {
             return same;
         }
-        var fewer = new Groups();
+        Groups fewer = groups.emptied();
         List<Bucket> renumbered = next.stream()
                 .map(bucket -> bucket.renumbered(group -> fewer.number(same.tuple(group))))
                 .toList();

@@ -20,7 +20,27 @@ public record Policy(
         Duration minSpent,
         Duration buildPerRow,
         Duration credit,
-        Duration checkPause) {
+        Duration checkPause,
+        Builds builds) {
+    /**
+     * @param longRows a build of more rows waits for others like it, gives way to an index, and is stored
+     * @param threads the most that one build uses
+     * @param groupsPerStep about how many row groups one thread reads at a time
+     * @param round how long a build reads one snapshot before it moves to the newest
+     * @param checkpointPeriod how often a stored shape is stored anew
+     * @param firstRowsRead how many rows the build of a query's first rows may read
+     */
+    public record Builds(
+            long longRows,
+            int threads,
+            int groupsPerStep,
+            Duration round,
+            Duration checkpointPeriod,
+            long firstRowsRead) {
+        public static final Builds USUAL =
+                new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000);
+    }
+
     public static Policy of(NodeContext context) {
         return new Policy(
                 context.get(Settings.QUERY_MAINTAINED_MEMORY)
@@ -30,6 +50,8 @@ public record Policy(
                 Duration.ofMillis(50),
                 Duration.ofNanos(100),
                 Duration.ofSeconds(5),
-                Duration.ofSeconds(1));
+                // Scans that came more often would be taken for a habit, and every new file be prepared for them.
+                Duration.ofSeconds(15),
+                Builds.USUAL);
     }
 }

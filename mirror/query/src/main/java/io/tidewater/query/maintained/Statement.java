@@ -1,8 +1,10 @@
 package io.tidewater.query.maintained;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.plan.Evaluator;
-import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.NoShapeException;
 import io.tidewater.dialect.shape.Shape;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -25,35 +28,51 @@ import org.jspecify.annotations.Nullable;
 public final class Statement {
     private static final int MAX_SHAPES = 32;
 
-    /** A run whose window reaches below a shape's floor goes to another shape, which must pay for itself. */
+    /** A run whose window reaches below a shape's floor, or is cut more finely, goes to another shape, which must pay for itself. */
     private static final int WINDOWS = 3;
 
-    private record Variant(Database database, List<@Nullable Object> pinned, int window) {}
+    private record Variant(Database database, List<Boolean> switched, List<@Nullable Object> pinned, int window) {}
 
     /**
      * One run of the query.
      *
      * @param moveOn throws to start it again at a newer position, or returns if it must stay at this one
+     * @param inTurn does a little work in one of the few places that keep a crowd from taking all cores
      */
     public record Run(
-            Database database, Snapshot snapshot, Evaluator evaluator, Cancellation cancellation, Runnable moveOn) {}
+            Database database,
+            Snapshot snapshot,
+            Evaluator evaluator,
+            Cancellation cancellation,
+            Runnable moveOn,
+            Function<Supplier<Optional<Finishing.Rows>>, Optional<Finishing.Rows>> inTurn) {}
 
     private final MaintainedQueries node;
     private final String sql;
+    private final String meaning;
     private final Function<Relation.Table, TableSchema> schemas;
     private final @Nullable Shape shape;
     private final String obstacle;
+    private final Cache<List<Boolean>, Shape> switchedShapes = Caffeine.newBuilder()
+            .maximumSize(MAX_SHAPES)
+            .executor(Runnable::run)
+            .build();
     private final Map<Variant, KeptShape> shapes = new ConcurrentHashMap<>();
 
     /** @param schemas the mirrored table that each scan of the plan reads */
-    Statement(MaintainedQueries node, String sql, Plan.Select plan, Function<Relation.Table, TableSchema> schemas) {
+    Statement(
+            MaintainedQueries node,
+            String sql,
+            Translation translation,
+            Function<Relation.Table, TableSchema> schemas) {
         this.node = node;
         this.sql = sql;
+        meaning = translation.sql();
         this.schemas = schemas;
         Shape found = null;
         String why = "";
         try {
-            found = Shape.of(plan);
+            found = Shape.of(translation.plan());
         } catch (NoShapeException e) {
             why = String.valueOf(e.getMessage());
         }
@@ -68,8 +87,10 @@ public final class Statement {
         Question question;
         KeptShape kept;
         try {
-            question = Question.of(shape, run.evaluator);
-            kept = choose(shape, question, run);
+            List<Boolean> switched = switched(shape, run);
+            Shape set = withSwitches(shape, switched);
+            question = Question.of(set, run.evaluator);
+            kept = choose(set, switched, question, run);
         } catch (RuntimeException _) {
             // A parameter's error is for the plain path to raise, if the query comes to it.
             return plain.get();
@@ -84,7 +105,9 @@ public final class Statement {
         }
         KeptShape kept;
         try {
-            kept = choose(shape, Question.of(shape, run.evaluator), run);
+            List<Boolean> switched = switched(shape, run);
+            Shape set = withSwitches(shape, switched);
+            kept = choose(set, switched, Question.of(set, run.evaluator), run);
         } catch (NoShapeException | PgException e) {
             return "no, because " + e.getMessage();
         }
@@ -95,24 +118,40 @@ public final class Statement {
         return report.reason().isEmpty() ? "yes, as shape " + report.id() : "not now, because " + report.reason();
     }
 
+    public boolean hasShape() {
+        return shape != null;
+    }
+
+    private static List<Boolean> switched(Shape shape, Run run) {
+        return shape.switches().isEmpty()
+                ? List.of()
+                : shape.switches().stream()
+                        .map(each -> run.evaluator.holds(List.of(each)))
+                        .toList();
+    }
+
+    private Shape withSwitches(Shape unset, List<Boolean> switched) {
+        return switched.isEmpty() ? unset : switchedShapes.get(switched, unset::switchedTo);
+    }
+
     Collection<KeptShape> shapes() {
         return shapes.values();
     }
 
     /** The running shape that reaches furthest, if that is far enough. Otherwise one to watch the run. */
-    private @Nullable KeptShape choose(Shape unpinned, Question question, Run run) {
+    private @Nullable KeptShape choose(Shape unpinned, List<Boolean> switched, Question question, Run run) {
         List<@Nullable Object> pinned = new ArrayList<>(unpinned.pinned().size());
         unpinned.pinned().forEach(value -> pinned.add(run.evaluator.value(value)));
         KeptShape widest = null;
         Variant free = null;
         for (int window = unpinned.window().isPresent() ? WINDOWS - 1 : 0; window >= 0; window--) {
-            var variant = new Variant(run.database, pinned, window);
+            var variant = new Variant(run.database, switched, pinned, window);
             KeptShape kept = shapes.get(variant);
             if (kept != null && kept.isBarred()) {
                 return kept;
             } else if (kept == null || !kept.isRunning()) {
                 free = variant;
-            } else if (kept.floor() <= question.from() && (widest == null || isBetter(kept, widest))) {
+            } else if (kept.covers(question) && (widest == null || isBetter(kept, widest))) {
                 widest = kept;
             }
         }
@@ -131,12 +170,12 @@ public final class Statement {
             }
         }
         return shapes.computeIfAbsent(variant, _ -> {
-            Shape pinned = variant.pinned.isEmpty() ? unpinned : unpinned.pinnedTo(variant.pinned);
+            Shape pinned = variant.pinned.isEmpty() ? unpinned : unpinned.pinnedTo(variant.switched, variant.pinned);
             List<TableSchema> read = pinned.tables().stream()
                     .map(table -> schemas.apply(table.scan().table()))
                     .toList();
-            return node.newShape(
-                    new Recurring(sql, variant.database, pinned, read, snapshot.tables(), snapshot.database()));
+            return node.newShape(new Recurring(
+                    sql, meaning, variant.database, pinned, read, snapshot.tables(), snapshot.database()));
         });
     }
 }

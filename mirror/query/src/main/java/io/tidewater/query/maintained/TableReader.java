@@ -3,36 +3,28 @@ package io.tidewater.query.maintained;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.pushdown.ScanConditions;
 import io.tidewater.dialect.shape.Shape;
-import io.tidewater.scan.Batch;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.schema.Value;
-import io.tidewater.table.vector.RowBlock;
-import java.util.Collection;
+import io.tidewater.table.vector.ColumnVector;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Scans one table of a shape. A block has the table's key columns first, and then the others that the shape uses. */
+/** Reads one table of a shape. A block has the table's key columns first, and then the others that the shape uses. */
 final class TableReader {
     final Shape.Table table;
     final TableSchema schema;
     final List<Integer> columnIds;
     private final Optional<Expr> windowValue;
     private final Filter own;
-    private final Cancellation cancellation;
 
-    TableReader(Shape shape, Shape.Table table, TableSchema schema, Cancellation cancellation) {
+    TableReader(Shape shape, Shape.Table table, TableSchema schema) {
         this.table = table;
         this.schema = schema;
-        this.cancellation = cancellation;
         columnIds = Stream.concat(
                         schema.keyColumnIds().stream(),
                         table.used().stream()
@@ -49,6 +41,17 @@ final class TableReader {
         return schema.keyColumnIds().size();
     }
 
+    int columnId(Slot slot) {
+        return table.scan().column(slot).id();
+    }
+
+    /** Whether every joined row has its window's value from a row of this table. */
+    boolean hasWindow() {
+        return windowValue
+                .filter(value -> table.used().containsAll(value.slots()))
+                .isPresent();
+    }
+
     /** Passes just the rows that satisfy the table's own conditions, though it may pass some below the floor. */
     Filter filter(long floor) {
         return windowValue
@@ -62,32 +65,16 @@ final class TableReader {
         return ScanConditions.filter(table.scan(), conditions, Evaluator.OF_CONSTANTS);
     }
 
-    /** Passes at least the rows whose key begins with one of the values. */
-    Filter keyStartsWith(Collection<Value> values) {
-        return among(columnIds.getFirst(), values);
-    }
-
-    static Filter among(int columnId, Collection<Value> values) {
-        return values.isEmpty() ? Filter.FALSE : new Filter.In(columnId, List.copyOf(values));
-    }
-
     ScanRequest request(Filter filter) {
         return ScanRequest.of(schema.id(), columnIds, filter);
     }
 
-    Scan.Pass open(Snapshot at, ScanRequest request) {
-        return at.scan(List.of(request), cancellation).getFirst().open();
-    }
-
-    void scan(Snapshot at, ScanRequest request, Consumer<RowBlock> reader) {
-        read(open(at, request), reader);
-    }
-
-    /** This thread's share of the pass. */
-    static void read(Scan.Pass pass, Consumer<RowBlock> reader) {
-        Scan.Cursor cursor = pass.cursor();
-        for (Batch batch; (batch = cursor.next()) != null; ) {
-            reader.accept(new RowBlock(batch.columns()));
-        }
+    /** So many rows of nulls in the first columns. */
+    List<ColumnVector> nulls(int columns, int rows) {
+        return columnIds.stream()
+                .limit(columns)
+                .map(id -> ColumnVector.repeat(
+                        schema.columns().get(schema.indexOf(id)).type(), null, rows))
+                .toList();
     }
 }

@@ -4,41 +4,43 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.RowBlock;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
 /** Keeps the totals of a shape's groups, for each key. */
 final class TotalsKeeper implements Keeper {
-    /** The group of the rows for which some expression fails. A run that takes one of them must not use the state. */
-    static final Object FAILING = new Object();
-
-    private static final int MAX_WAITING_ROWS = 1 << 20;
+    /** Each flush visits most keys, so a build should need few. */
+    private static final int MAX_WAITING_ROWS = 1 << 22;
 
     /** Keys that get no changes lose their old rows within so many steps. */
     private static final int STEPS_PER_SWEEP = 128;
 
-    private record Draft(Partition before, Entries entries) {}
+    private record Draft(Partition before, boolean isNew, Entries entries) {}
 
     private final Shape shape;
     private final Shape.Totals content;
     private final JoinedRows rows;
     private final Cells cells;
+    private final boolean keepsRows;
+
+    /** Whether all rows of a group that come together can be filed as one. */
+    private final boolean sumsRows;
+
     private final Allowance allowance;
     private final Map<Object, Draft> drafts = new HashMap<>();
     private PMap<Object, Partition> partitions = HashTreePMap.empty();
     private Iterator<Object> sweep = Collections.emptyIterator();
-    private long floor;
+    private long floor = Long.MIN_VALUE;
     private long bytes;
     private long waitingRows;
     private long waitingBytes;
@@ -48,103 +50,180 @@ final class TotalsKeeper implements Keeper {
         this.content = content;
         this.allowance = allowance;
         rows = new JoinedRows(tables, allowance);
-        cells = new Cells(content.totals(), value -> isNeverNull(value, tables));
+        cells = new Cells(content.totals(), value -> isNeverNull(value, tables), allowance.grain());
+        keepsRows = shape.window().isPresent() || cells.form.minima() > 0;
+        sumsRows = cells.form.minima() == 0 && (shape.window().isEmpty() || cells.form.grain() > 1);
     }
 
     private static boolean isNeverNull(Expr value, List<TableReader> tables) {
         for (TableReader reader : tables) {
             if (value instanceof Slot slot && reader.table.used().contains(slot)) {
                 TableSchema schema = reader.schema;
-                int index = schema.indexOf(reader.table.scan().column(slot).id());
                 return reader.table.outer().isEmpty()
-                        && !schema.columns().get(index).nullable();
+                        && !schema.columns()
+                                .get(schema.indexOf(reader.columnId(slot)))
+                                .nullable();
             }
         }
         return value.constant() != null;
     }
 
     @Override
-    public State build(Snapshot at, long from) {
+    public void build(Snapshot at, long from) {
         floor = from;
-        rows.all(at, floor, block -> add(block, 1));
-        return state();
+        rows.takeMore(Tables.of(at), floor, block -> add(block, 1));
+        flush();
     }
 
     @Override
-    public State advance(Snapshot from, Snapshot to, long newFloor) {
+    public boolean isBuilt() {
+        return rows.extent().whole();
+    }
+
+    @Override
+    public void advance(Tables from, Snapshot to, long newFloor) {
         floor = newFloor;
         rows.changes(from, to, floor, block -> add(block, -1), block -> add(block, 1));
         flush();
         if (shape.window().isPresent()) {
             sweepSome();
         }
-        return state();
     }
 
-    private State state() {
+    @Override
+    public TotalsState state() {
+        return new TotalsState(shape, content, cells, partitions, floor, rows.extent());
+    }
+
+    /** Starts from what another keeper of a shape without a window had. */
+    void resume(ByteInput in) {
+        rows.resume(TotalsCodec.read(in, cells.form, (key, tuple, totals) -> {
+            Draft draft = draft(key);
+            draft.entries.add(place(tuple, totals[totals.length - 1]), totals[0], number(draft, tuple), totals, 1);
+        }));
         flush();
-        return new TotalsState(shape, content, cells, partitions, floor);
     }
 
+    /** The threads of a build compute their rows apart, and meet only to file them. */
     private void add(RowBlock block, int sign) {
-        Layout layout = rows.layout;
-        List<IntFunction<@Nullable Object>> keys =
-                layout.values(block, shape.keys().stream().map(Shape.Key::value).toList());
-        IntFunction<@Nullable Object> times =
-                layout.values(block, shape.window().map(Shape.Window::value).orElse(Expr.integer(0)));
-        var measure = new Measure(block, sign);
-        var entries = new Entries(cells.form, block.size());
-        List<Object> rowKeys = new ArrayList<>(block.size());
-        List<@Nullable Object> rowGroups = new ArrayList<>(block.size());
-        for (int i = 0; i < block.size(); i++) {
-            int row = i;
-            Object key = Tuples.toMatch(keys.size(), column -> keys.get(column).apply(row));
-            if (key != null && times.apply(row) instanceof Long time && time >= floor && measure.read(row)) {
-                entries.add(measure.place(time), sign, 0, measure.totals, 1);
-                rowKeys.add(key);
-                rowGroups.add(measure.group);
+        file(Contributions.of(block, shape, content, rows.layout, cells), sign);
+    }
+
+    private synchronized void file(Contributions added, int sign) {
+        Numbering groups = added.groups().rows();
+        int[] keyIds = added.keys().rows().ids;
+        long[] times = added.times();
+        int[] counts = new int[added.keys().rows().count()];
+        for (int row = 0; row < times.length; row++) {
+            counts[keyIds[row]] += times[row] >= floor ? 1 : 0;
+        }
+        @Nullable Draft[] ofKeys = new Draft[counts.length];
+        for (int id = 0; id < counts.length; id++) {
+            Object key = added.keys().values().get(id);
+            if (key != null && counts[id] > 0) {
+                Draft draft = draft(key);
+                draft.entries.reserve(sumsRows ? 0 : counts[id]);
+                ofKeys[id] = draft;
             }
         }
-        file(entries, rowKeys, rowGroups);
-    }
-
-    /** The threads of a build compute their rows apart, and meet only here. */
-    private synchronized void file(Entries entries, List<Object> keys, List<@Nullable Object> tuples) {
-        for (int i = 0; i < keys.size(); i++) {
-            Draft draft = drafts.get(keys.get(i));
-            draft = draft != null ? draft : startDraft(keys.get(i));
-            Groups groups = draft.before.groups;
-            waitingBytes -= groups.bytes();
-            draft.entries.add(entries, i, groups.number(tuples.get(i)));
-            waitingBytes += groups.bytes();
+        @Nullable Entries[] targets = new Entries[groups.count()];
+        int[] numbers = new int[groups.count()];
+        for (int id = 0; id < numbers.length; id++) {
+            Draft draft = ofKeys[keyIds[groups.firstRow(id)]];
+            if (draft != null) {
+                targets[id] = draft.entries;
+                numbers[id] = number(draft, added.groups().values().get(id));
+            }
         }
-        waitingRows += keys.size();
-        allowance.hold(bytes + waitingBytes);
-        if (waitingRows >= MAX_WAITING_ROWS) {
+        if (sumsRows) {
+            fileSums(added, sign, targets, numbers);
+        } else {
+            fileRows(added, sign, targets, numbers);
+        }
+        allowance.hold(bytes + waitingBytes + waitingRows * cells.form.stride() * Long.BYTES);
+        if (waitingRows >= Math.min(MAX_WAITING_ROWS, allowance.maxChangedKeys())) {
             flush();
         }
     }
 
-    private Draft startDraft(Object key) {
-        Partition before = partitions.get(key);
-        var draft = new Draft(before != null ? before : new Partition(cells.form), new Entries(cells.form));
-        waitingBytes += before != null ? 0 : draft.before.bytes + Tuples.bytes(key);
-        drafts.put(key, draft);
+    private void fileRows(Contributions added, int sign, @Nullable Entries[] targets, int[] numbers) {
+        int[] ids = added.groups().rows().ids;
+        long[] times = added.times();
+        long[][] columns = added.cells();
+        boolean timed = shape.window().isPresent();
+        for (int row = 0; row < ids.length; row++) {
+            Entries target = targets[ids[row]];
+            if (target != null && times[row] >= floor) {
+                long place = timed ? times[row] : place(added.groups().at(row), columns[columns.length - 1][row]);
+                target.addRow(place, sign, numbers[ids[row]], columns, row);
+            }
+        }
+        waitingRows += ids.length;
+    }
+
+    private void fileSums(Contributions added, int sign, @Nullable Entries[] targets, int[] numbers) {
+        int[] ids = added.groups().rows().ids;
+        int width = cells.form.width();
+        long[] sums = cells.form.noTotals(numbers.length);
+        for (int id : ids) {
+            sums[id * width] += sign;
+        }
+        for (int cell = 1; cell < width; cell++) {
+            long[] column = added.cells()[cell - 1];
+            for (int row = 0; row < ids.length; row++) {
+                int at = ids[row] * width + cell;
+                sums[at] = Math.addExact(sums[at], Math.multiplyExact(column[row], sign));
+            }
+        }
+        for (int id = 0; id < numbers.length; id++) {
+            Entries target = targets[id];
+            long time = added.times()[added.groups().rows().firstRow(id)];
+            if (target != null && time >= floor) {
+                target.add(time, sums[id * width], numbers[id], sums, id * width + 1);
+            }
+        }
+        waitingRows += numbers.length;
+    }
+
+    /** Without a window, rows with minima are spread over buckets by what their removal must find. */
+    private long place(@Nullable Object tuple, long lastCell) {
+        return keepsRows ? lastCell * 31 + Objects.hashCode(tuple) : 0;
+    }
+
+    private int number(Draft draft, @Nullable Object tuple) {
+        Groups groups = draft.before.groups;
+        long before = groups.bytes();
+        int number = groups.number(tuple);
+        waitingBytes += groups.bytes() - before;
+        return number;
+    }
+
+    private Draft draft(Object key) {
+        Draft draft = drafts.get(key);
+        if (draft == null) {
+            Partition before = partitions.get(key);
+            draft = new Draft(
+                    before != null ? before : new Partition(cells.form, new Groups(Rollup.of(content))),
+                    before == null,
+                    new Entries(cells.form));
+            waitingBytes += before != null ? 0 : draft.before.bytes + Tuples.bytes(key);
+            drafts.put(key, draft);
+        }
         return draft;
     }
 
     private void flush() {
-        boolean keepsRows = shape.window().isPresent() || cells.form.minima() > 0;
-        drafts.forEach((key, draft) ->
-                put(key, keepsRows ? draft.before.plus(draft.entries, floor) : draft.before.summedWith(draft.entries)));
+        drafts.forEach((key, draft) -> put(
+                key,
+                draft.isNew ? null : draft.before,
+                keepsRows ? draft.before.plus(draft.entries, floor) : draft.before.summedWith(draft.entries)));
         drafts.clear();
         waitingRows = 0;
         waitingBytes = 0;
         allowance.hold(bytes);
     }
 
-    private void put(Object key, Partition partition) {
-        Partition before = partitions.get(key);
+    private void put(Object key, @Nullable Partition before, Partition partition) {
         bytes -= before == null ? 0 : before.bytes + Tuples.bytes(key);
         bytes += partition.isEmpty() ? 0 : partition.bytes + Tuples.bytes(key);
         partitions = partition.isEmpty() ? partitions.minus(key) : partitions.plus(key, partition);
@@ -160,60 +239,8 @@ final class TotalsKeeper implements Keeper {
             Partition before = partitions.get(key);
             Partition after = before == null ? null : before.above(floor);
             if (after != null && !after.equals(before)) {
-                put(key, after);
+                put(key, before, after);
             }
-        }
-    }
-
-    /** What each row of a block adds to its group. */
-    private final class Measure {
-        final long[] totals = new long[cells.form.width()];
-
-        @Nullable
-        Object group;
-
-        private final RowBlock block;
-        private final int sign;
-        private final List<IntFunction<@Nullable Object>> groups;
-        private final List<IntFunction<@Nullable Object>> arguments;
-        private final List<IntFunction<@Nullable Object>> filters;
-
-        Measure(RowBlock block, int sign) {
-            this.block = block;
-            this.sign = sign;
-            groups = rows.layout.values(block, content.groups());
-            arguments = rows.layout.values(
-                    block, content.totals().stream().map(Shape.Total::argument).toList());
-            filters = rows.layout.values(
-                    block, content.totals().stream().map(Shape.Total::filter).toList());
-        }
-
-        /** Returns false if the row does not count. */
-        boolean read(int row) {
-            cells.clear(totals);
-            try {
-                if (!rows.layout.holds(block, row, shape.where())) {
-                    return false;
-                }
-                group = Tuples.of(groups.size(), column -> groups.get(column).apply(row));
-                for (int i = 0; i < arguments.size(); i++) {
-                    if (Objects.equals(filters.get(i).apply(row), true)) {
-                        cells.set(totals, i, arguments.get(i).apply(row), sign);
-                    }
-                }
-            } catch (RuntimeException _) {
-                cells.clear(totals);
-                group = FAILING;
-            }
-            return true;
-        }
-
-        /** Without a window, rows are spread over buckets by what their removal must find. */
-        long place(long time) {
-            if (shape.window().isPresent() || cells.form.minima() == 0) {
-                return time;
-            }
-            return totals[totals.length - 1] * 31 + Objects.hashCode(group);
         }
     }
 }

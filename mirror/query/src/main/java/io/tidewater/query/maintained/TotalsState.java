@@ -1,5 +1,6 @@
 package io.tidewater.query.maintained;
 
+import com.google.common.collect.Lists;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.shape.Shape;
@@ -11,63 +12,78 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The totals of every key at one position, for the rows from a floor on. */
-record TotalsState(Shape shape, Shape.Totals content, Cells cells, Map<Object, Partition> partitions, long floor)
+record TotalsState(
+        Shape shape,
+        Shape.Totals content,
+        Cells cells,
+        Map<Object, Partition> partitions,
+        long floor,
+        JoinedRows.Extent extent)
         implements Keeper.State {
     private static final int MAX_PRESELECTED = 1000;
 
     @Override
     public @Nullable List<@Nullable Object[]> rows(Question question, Evaluator evaluator) {
-        if (question.from() < floor) {
+        if (question.from() < floor || !question.isAlignedTo(cells.form.grain()) || hasFailedKey(question)) {
             return null;
         }
-        Partition found = question.key() == null ? null : partitions.get(question.key());
-        Partition partition = found != null ? found : new Partition(cells.form);
-        long[] totals = partition.totals(question.from(), question.to());
-        int width = cells.form.width();
-        int[] present = new int[totals.length / width];
-        int count = 0;
-        for (int group = 0; group < present.length; group++) {
-            if (totals[group * width] > 0) {
-                if (TotalsKeeper.FAILING.equals(partition.tuple(group))) {
-                    return null;
-                }
-                present[count++] = group;
+        List<Partition> taken = new ArrayList<>(question.keys().size());
+        for (Object key : question.keys()) {
+            Partition found = partitions.get(key);
+            if (found != null) {
+                taken.add(found);
             }
         }
-        present = Arrays.copyOf(present, count);
-        if (content.deciding() < content.groups().size() && !areDistinct(partition, present)) {
+        Summary summary = Summary.of(taken, question, content, cells.form);
+        if (summary == null || (content.deciding() < shown() && !areDistinct(summary))) {
             return null;
         }
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (int group : contenders(present, totals, evaluator)) {
-            rows.add(row(partition.tuple(group), totals, group * width));
+        if (summary.present().length == 0 && shown() == 0) {
+            var nothing = new Summary(new int[0], _ -> null, cells.form.noTotals(1), new long[content.counted()][1]);
+            rows.add(row(nothing, 0));
         }
-        if (count == 0 && content.groups().isEmpty()) {
-            rows.add(row(null, cells.form.noTotals(1), 0));
+        for (int group : contenders(summary.present(), summary.totals(), evaluator)) {
+            rows.add(row(summary, group));
         }
         return rows;
     }
 
+    /** How many values of its own a group has in the answer. */
+    private int shown() {
+        return content.groups().size() - content.counted();
+    }
+
+    /** A row whose key or time cannot be computed might be one that the run takes. */
+    private boolean hasFailedKey(Question question) {
+        Partition failed = partitions.get(Computed.FAILED);
+        long[] totals = failed == null ? new long[0] : failed.totals(question.from(), Long.MAX_VALUE);
+        for (int at = 0; at < totals.length; at += cells.form.width()) {
+            if (totals[at] > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A group's rows may differ in what the query takes from any of them, and are then kept apart here. */
-    private boolean areDistinct(Partition partition, int[] groups) {
+    private boolean areDistinct(Summary summary) {
         Set<@Nullable Object> seen = new HashSet<>();
-        int size = content.groups().size();
-        return Arrays.stream(groups)
-                .allMatch(group ->
-                        seen.add(Tuples.of(content.deciding(), i -> Tuples.get(partition.tuple(group), size, i))));
+        return Arrays.stream(summary.present())
+                .mapToObj(summary.tuples())
+                .allMatch(tuple -> seen.add(Tuples.of(content.deciding(), i -> Tuples.get(tuple, shown(), i))));
     }
 
     /** Where the query takes the first groups by a total, only those that can be among them. */
     private int[] contenders(int[] groups, long[] totals, Evaluator evaluator) {
         Optional<SortKey> leading = shape.finishing().leadingKey();
-        int total = IntStream.range(0, leading.isEmpty() ? 0 : content.totals().size())
-                .filter(i -> content.totals().get(i).slot().equals(leading.get().value()))
-                .findFirst()
-                .orElse(-1);
+        int total = leading.isEmpty()
+                ? -1
+                : Lists.transform(content.totals(), Shape.Total::slot)
+                        .indexOf(leading.get().value());
         long needed = total < 0 ? Long.MAX_VALUE : shape.finishing().rowsNeeded(evaluator);
         if (needed >= groups.length || needed > MAX_PRESELECTED || needed == 0) {
             return groups;
@@ -103,11 +119,19 @@ record TotalsState(Shape shape, Shape.Totals content, Cells cells, Map<Object, P
         return Arrays.copyOf(groups, count);
     }
 
-    private @Nullable Object[] row(@Nullable Object tuple, long[] totals, int at) {
-        int groups = content.groups().size();
-        @Nullable Object[] row = new Object[groups + content.totals().size()];
-        for (int i = 0; i < row.length; i++) {
-            row[i] = i < groups ? Tuples.get(tuple, groups, i) : cells.value(totals, at, i - groups);
+    private @Nullable Object[] row(Summary summary, int group) {
+        int groups = shown();
+        int totals = content.totals().size();
+        Object tuple = summary.tuples().apply(group);
+        @Nullable Object[] row = new Object[groups + totals + content.counted()];
+        for (int i = 0; i < groups; i++) {
+            row[i] = Tuples.get(tuple, groups, i);
+        }
+        for (int i = 0; i < totals; i++) {
+            row[groups + i] = cells.value(summary.totals(), group * cells.form.width(), i);
+        }
+        for (int i = 0; i < content.counted(); i++) {
+            row[groups + totals + i] = summary.distinct()[i][group];
         }
         return row;
     }

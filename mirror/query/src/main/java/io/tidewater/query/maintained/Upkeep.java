@@ -1,20 +1,26 @@
 package io.tidewater.query.maintained;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.query.follow.Mirror;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.run.TableRows;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.split.Split;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.LongSupplier;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -26,7 +32,7 @@ final class Upkeep implements Allowance {
     /** For reads that fixed their position a moment ago. */
     private static final int STATES_BEHIND = 4;
 
-    private static final int MAX_BUILD_THREADS = 8;
+    private static final int MAX_STOPS_FOR_CROWD = 2;
     private static final int BYTES_PER_CHANGED_KEY = 256;
     private static final Duration IDLE_WAIT = Duration.ofMillis(100);
 
@@ -35,37 +41,41 @@ final class Upkeep implements Allowance {
         void worked(long cpuNanos, boolean building);
 
         void grew();
+
+        boolean isCrowded();
     }
 
     private final Recurring query;
     private final Mirror mirror;
     private final Environment environment;
     private final Policy policy;
-    private final LongSupplier wantedFloor;
+    private final Reach reach;
+    private final long grain;
     private final Listener listener;
+    private final boolean isLong;
+    private final @Nullable Checkpoints checkpoints;
 
-    private final NavigableSet<Position> awaited = new ConcurrentSkipListSet<>();
+    private final NavigableMap<Position, CompletableFuture<Void>> awaited = new ConcurrentSkipListMap<>();
     private volatile TreePMap<Position, Keeper.State> states = TreePMap.empty();
-    private volatile CompletableFuture<Void> progress = new CompletableFuture<>();
     private volatile long floor;
     private volatile long bytes;
     private volatile @Nullable String stopped;
     private long cpuNanos;
 
-    Upkeep(
-            Recurring query,
-            Mirror mirror,
-            Environment environment,
-            Policy policy,
-            LongSupplier wantedFloor,
-            Listener listener) {
+    /** @param isLong whether its build would read so many rows that it is to be stored */
+    Upkeep(Recurring query, MaintainedQueries node, boolean isLong, Reach reach, Listener listener) {
         this.query = query;
-        this.mirror = mirror;
-        this.environment = environment;
-        this.policy = policy;
-        this.wantedFloor = wantedFloor;
+        this.isLong = isLong;
+        this.reach = reach;
+        grain = reach.grain();
         this.listener = listener;
-        floor = wantedFloor.getAsLong();
+        mirror = node.mirror;
+        environment = node.environment;
+        policy = node.policy;
+        floor = reach.floor();
+        checkpoints = isLong && query.canBeStored()
+                ? new Checkpoints(node.store, environment, query, builds().checkpointPeriod())
+                : null;
     }
 
     /** Empty while it builds, and once it has stopped. */
@@ -73,18 +83,20 @@ final class Upkeep implements Allowance {
         return states;
     }
 
-    /** Completes when the states next change. */
-    CompletableFuture<Void> progress() {
-        return progress;
-    }
-
-    /** A read waits for the state at this position. */
-    void expect(Position position) {
-        awaited.add(position);
+    /** For a read that needs the state at this position. Completes when the states reach or pass it, or never will. */
+    CompletableFuture<Void> reaching(Position position) {
+        CompletableFuture<Void> reached = awaited.computeIfAbsent(position, _ -> new CompletableFuture<>());
+        wakeReaders();
+        return reached;
     }
 
     long floor() {
         return floor;
+    }
+
+    @Override
+    public long grain() {
+        return grain;
     }
 
     long bytes() {
@@ -100,15 +112,28 @@ final class Upkeep implements Allowance {
         stopped = stopped == null ? reason : stopped;
     }
 
-    /** Returns why it stopped, unless it throws. */
-    String run() {
+    /**
+     * Returns why it stopped, unless it throws. Empty if it never started.
+     *
+     * @param mayScan false if it is only to start if there is a checkpoint
+     */
+    Optional<String> run(boolean mayScan) {
         try {
-            while (true) {
+            for (boolean again = false; ; again = true) {
                 try {
-                    follow(query.keeper(this));
-                } catch (RebuildException _) {
+                    Optional<Build.Done> built = new Build(query, this, environment, checkpoints).run(mayScan || again);
+                    if (built.isEmpty()) {
+                        return Optional.empty();
+                    }
+                    follow(built.get().keeper(), built.get().at());
+                } catch (RebuildException | ReadException e) {
+                    // One that has lagged beyond the retention can go on from the checkpoint of a node that has not.
+                    if (e instanceof ReadException read
+                            && (checkpoints == null || read.reason() != ReadException.Reason.EXPIRED)) {
+                        throw e;
+                    }
                     publish(TreePMap.empty());
-                    floor = Math.max(floor, wantedFloor.getAsLong());
+                    raiseFloor();
                 }
             }
         } catch (RuntimeException e) {
@@ -116,7 +141,7 @@ final class Upkeep implements Allowance {
             if (reason == null) {
                 throw e;
             }
-            return reason;
+            return Optional.of(reason);
         } finally {
             stop("it failed");
             bytes = 0;
@@ -125,39 +150,94 @@ final class Upkeep implements Allowance {
         }
     }
 
-    private void follow(Keeper keeper) {
-        Snapshot current = outlook().snapshots().getFirst();
-        Keeper.State built = keeper.build(current, floor);
-        publish(TreePMap.singleton(current.position(), built));
+    private void follow(Keeper keeper, Snapshot start) {
+        Snapshot current = start;
+        publish(TreePMap.singleton(current.position(), keeper.state()));
         account(true);
         while (true) {
             Mirror.Outlook outlook = outlook();
             Position served = outlook.snapshots().getFirst().position();
-            // One that lags skips to the present, but stops wherever a read is waiting.
-            Iterable<Snapshot> passed = Iterables.filter(outlook.passed(), each -> awaited.contains(each.position()));
-            for (Snapshot next : Iterables.concat(passed, outlook.snapshots())) {
+            for (Snapshot next : Iterables.concat(stops(outlook.passed()), outlook.snapshots())) {
                 if (next.position().equals(current.position()) && query.holdsAt(next)) {
                     // It may stand on a newer version, whose files are the cached ones.
                     current = next;
                 } else if (next.position().isAfter(current.position()) && query.holdsAt(next)) {
-                    floor = Math.max(floor, wantedFloor.getAsLong());
-                    add(next.position(), keeper.advance(current, next, floor), served);
+                    advance(keeper, current, next);
+                    add(next.position(), keeper.state(), served);
                     current = next;
                 }
             }
-            awaited.headSet(current.position(), true).clear();
-            Keeper.State filled = keeper.fill(current);
-            if (filled != null) {
-                add(current.position(), filled, served);
+            boolean filled = keeper.fill(current);
+            if (filled) {
+                add(current.position(), keeper.state(), served);
+            }
+            if (checkpoints != null) {
+                // One that lags has no state at the position that is served.
+                Snapshot oldest = outlook.snapshots().getFirst();
+                Optional.ofNullable(states.get(served)).ifPresent(state -> store(state, oldest));
             }
             account(false);
-            if (filled == null) {
+            if (!filled) {
                 environment.await(outlook.moved(), IDLE_WAIT);
             }
         }
     }
 
-    private Mirror.Outlook outlook() {
+    private void advance(Keeper keeper, Snapshot from, Snapshot to) {
+        try {
+            keeper.advance(Tables.of(from), to, raiseFloor());
+        } catch (RebuildException e) {
+            // Until that batch is served, the states still answer, and a new build would only meet it again.
+            for (Mirror.Outlook now = outlook();
+                    to.position().isAfter(now.snapshots().getFirst().position());
+                    now = outlook()) {
+                account(false);
+                environment.await(now.moved(), IDLE_WAIT);
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * One that lags skips to the present, but stops wherever a read is waiting. A crowd waits everywhere, and long steps are
+     * the way to catch up, so it stops only where most wait. The others then move on to one position, which is the next stop.
+     */
+    private List<Snapshot> stops(List<Snapshot> passed) {
+        List<Snapshot> awaitedOnes = passed.stream()
+                .filter(each -> awaited.containsKey(each.position()))
+                .toList();
+        return awaitedOnes.size() > MAX_STOPS_FOR_CROWD && listener.isCrowded()
+                ? List.of(Collections.max(awaitedOnes, Comparator.comparingInt(this::readersAt)))
+                : awaitedOnes;
+    }
+
+    private int readersAt(Snapshot snapshot) {
+        CompletableFuture<Void> reached = awaited.get(snapshot.position());
+        return reached == null ? 0 : reached.getNumberOfDependents();
+    }
+
+    /** Offers a state as a checkpoint. What the log has not confirmed could be a stale writer's forgery. */
+    void store(Keeper.State state, Snapshot at) {
+        if (checkpoints != null
+                && mirror.latest(query.database())
+                        .filter(confirmed ->
+                                query.holdsAt(confirmed) && !at.position().isAfter(confirmed.position()))
+                        .isPresent()) {
+            checkpoints.offer((TotalsState) state, at, bytes);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    long raiseFloor() {
+        floor = Math.max(floor, reach.floor());
+        return floor;
+    }
+
+    boolean isLong() {
+        return isLong;
+    }
+
+    Mirror.Outlook outlook() {
         Mirror.Outlook outlook = mirror.outlook(query.database());
         List<Snapshot> snapshots = outlook.snapshots();
         if (snapshots.isEmpty() || !query.holdsAt(snapshots.getFirst())) {
@@ -177,9 +257,17 @@ final class Upkeep implements Allowance {
 
     private void publish(TreePMap<Position, Keeper.State> now) {
         states = now;
-        CompletableFuture<Void> waiting = progress;
-        progress = new CompletableFuture<>();
-        waiting.complete(null);
+        wakeReaders();
+    }
+
+    private void wakeReaders() {
+        NavigableMap<Position, Keeper.State> now = states;
+        if (isStopped() || !now.isEmpty()) {
+            var due = isStopped() ? awaited : awaited.headMap(now.lastKey(), true);
+            for (Map.Entry<Position, CompletableFuture<Void>> next; (next = due.pollFirstEntry()) != null; ) {
+                next.getValue().complete(null);
+            }
+        }
     }
 
     private void account(boolean building) {
@@ -206,18 +294,31 @@ final class Upkeep implements Allowance {
     }
 
     @Override
-    public void share(int mostThreads, Runnable task) {
+    public void share(int mostThreads, BooleanSupplier step) {
         long start = environment.nanoTime();
-        int threads = Math.clamp((long) policy.cores(), 1, Math.clamp(mostThreads, 1, MAX_BUILD_THREADS));
+        long round = builds().round().toNanos();
+        int threads = Math.clamp((long) policy.cores(), 1, Math.clamp(mostThreads, 1, builds().threads()));
         try {
-            environment.inParallel(Collections.nCopies(threads, task), each -> {
-                each.run();
+            environment.inParallel(Collections.nCopies(threads, step), each -> {
+                while (each.getAsBoolean() && environment.nanoTime() - start < round) {
+                    check();
+                }
                 return each;
             });
         } finally {
             // The processor time of other threads cannot be read.
             cpuNanos -= threads == 1 ? 0 : threads * (environment.nanoTime() - start);
         }
+    }
+
+    @Override
+    public Policy.Builds builds() {
+        return policy.builds();
+    }
+
+    @Override
+    public TableRows open(Split split) {
+        return new TableRows(split, mirror.splitRunner().orElseThrow().caches(), this);
     }
 
     @Override

@@ -29,6 +29,9 @@ sealed interface Command {
     /** Closes one cursor, or with null all of them. */
     record Close(@Nullable String cursor) implements Command {}
 
+    /** {@code LOCK} in the mode of a reader. A read's tables cannot change under it, so they only have to exist. */
+    record Lock(List<String> tables) implements Command {}
+
     static Command parse(String sql) {
         return new Parser(TokenCursor.of(sql)).command();
     }
@@ -55,7 +58,7 @@ sealed interface Command {
                 "reassign",
                 "security");
         private static final Set<String> UNSUPPORTED =
-                Set.of("call", "do", "listen", "unlisten", "notify", "lock", "load", "checkpoint", "execute");
+                Set.of("call", "do", "listen", "unlisten", "notify", "load", "checkpoint", "execute");
 
         private final TokenCursor tokens;
 
@@ -72,6 +75,8 @@ sealed interface Command {
                 return declare();
             } else if (tokens.peekKeyword("fetch") || tokens.peekKeyword("move")) {
                 return fetch(tokens.next().isKeyword("move"));
+            } else if (tokens.acceptKeyword("lock")) {
+                return lock();
             } else if (tokens.acceptKeyword("close")) {
                 var close = new Close(tokens.acceptKeyword("all") ? null : tokens.expectIdentifier());
                 tokens.expectEnd();
@@ -126,11 +131,27 @@ sealed interface Command {
             return query;
         }
 
-        private String tableQuery() {
-            String table = Quoting.identifier(tokens.expectName());
-            if (tokens.acceptSymbol(".")) {
-                table += "." + Quoting.identifier(tokens.expectIdentifier());
+        private Lock lock() {
+            tokens.acceptKeyword("table");
+            List<String> tables = tokens.commaSeparated(() -> {
+                tokens.acceptKeyword("only");
+                return tableName();
+            });
+            if (!tokens.acceptKeywords("in", "access", "share", "mode")) {
+                throw readOnly("LOCK TABLE in a mode other than ACCESS SHARE");
             }
+            tokens.acceptKeyword("nowait");
+            tokens.expectEnd();
+            return new Lock(tables);
+        }
+
+        private String tableName() {
+            String first = Quoting.identifier(tokens.expectName());
+            return tokens.acceptSymbol(".") ? first + "." + Quoting.identifier(tokens.expectIdentifier()) : first;
+        }
+
+        private String tableQuery() {
+            String table = tableName();
             String columns = tokens.peekSymbol("(")
                     ? tokens.parenthesized(tokens::expectName).stream()
                             .map(Quoting::identifier)

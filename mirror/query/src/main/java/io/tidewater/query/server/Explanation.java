@@ -41,11 +41,10 @@ final class Explanation {
             BoundQuery query, String database, String maintained, boolean verbose, @Nullable Measured measured) {
         var explanation = new Explanation(query);
         Snapshot snapshot = query.scope().snapshotIfRead();
-        explanation.add(
-                snapshot == null
-                        ? "Node state"
-                        : "Read of " + database + " at position "
-                                + snapshot.position().value());
+        String read = snapshot == null
+                ? "Node state"
+                : "Read of " + database + " at position " + snapshot.position().value();
+        explanation.add(read + "  " + RoughCost.of(query));
         query.plan().lookup().ifPresent(prepared -> explanation.describe(prepared.lookup()));
         query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
         explanation.add("Maintained: " + maintained);
@@ -91,7 +90,9 @@ final class Explanation {
         }
         Binding.ScanBounds bounds = query.binding().scans().get(plan.index());
         detail("Columns", plan.outputs().stream().map(output -> output.column().name()));
-        detail("Filters pushed down", columns(bounds.filter()).distinct().map(id -> name(table, id)));
+        detail(
+                "Filters pushed down",
+                Filter.testedColumns(bounds.filter()).distinct().map(id -> name(table, id)));
         detail("Joins pushed down", plan.semiJoins().stream().map(join -> {
             Relation.Table other =
                     query.plan().translation().scans().get(join.otherScan()).table();
@@ -122,14 +123,6 @@ final class Explanation {
 
     private void add(String line) {
         lines.add(line);
-    }
-
-    private static Stream<Integer> columns(Filter filter) {
-        return switch (filter) {
-            case Filter.OnColumn condition -> Stream.of(condition.columnId());
-            case Filter.And(List<Filter> terms) -> terms.stream().flatMap(Explanation::columns);
-            case Filter.Or(List<Filter> terms) -> terms.stream().flatMap(Explanation::columns);
-        };
     }
 
     private static String name(Relation.Table table, int columnId) {

@@ -3,10 +3,19 @@ package io.tidewater.query.server;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeContext;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.render.Carriers;
+import io.tidewater.dialect.shape.ShapedParts;
+import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.JavaAnswer;
@@ -18,22 +27,37 @@ import io.tidewater.query.maintained.Statement;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SystemRows;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Answers recurring queries from their shapes. */
 final class MaintainedAnswers implements Shortcut {
+    /** A part with more rows than this is left to the engine, which may not need them all. */
+    private static final int MAX_HANDED_ROWS = 100_000;
+
+    private record Part(Statement statement, QueryPlan plan, Relation.Table table) {}
+
+    /** @param rest null if the query has no parts that have shapes, or has a shape as a whole */
+    private record Form(
+            Statement whole, List<Part> parts, @Nullable QueryPlan rest) {}
+
     private final MaintainedQueries shapes;
+    private final QueryEngine engine;
     private final SpotChecks checks;
     private final Counter hits;
 
     /** Plans are equal only to themselves, so a shape is only ever used for the very plan that it was read from. */
-    private final Cache<QueryPlan, Statement> statements =
+    private final Cache<QueryPlan, Form> forms =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     MaintainedAnswers(NodeContext context, MaintainedQueries shapes, QueryEngine engine) {
         this.shapes = shapes;
+        this.engine = engine;
         checks = new SpotChecks(context, engine, shapes.policy().checkPause());
         hits = context.metrics().counter("maintained_answers");
     }
@@ -63,33 +87,80 @@ final class MaintainedAnswers implements Shortcut {
 
     @Override
     public Answer answer(BoundQuery query, Supplier<Answer> otherwise) {
-        if (!query.plan().hasRun() || !isEligible(query.plan())) {
+        if (query.plan().isFirstRun() || !isEligible(query.plan())) {
             return otherwise.get();
         }
-        return statement(query.plan())
-                .answer(
-                        run(query),
-                        (shape, rows) -> {
-                            hits.increment();
-                            checks.offer(query, shape, rows);
-                            return JavaAnswer.of(
-                                    query.plan().translation().plan().slots(), rows.values());
-                        },
-                        otherwise);
+        Form form = form(query.plan());
+        if (form.rest != null) {
+            return fromParts(query, form.parts, form.rest, otherwise);
+        }
+        return form.whole.answer(
+                run(query),
+                (shape, rows) -> {
+                    hits.increment();
+                    checks.offer(query, query.plan(), shape, rows);
+                    return JavaAnswer.of(query.plan().translation().plan().slots(), rows.values());
+                },
+                otherwise);
+    }
+
+    /** A part sees a run only once those before it have answered, so their shapes are built in turn. */
+    private Answer fromParts(BoundQuery query, List<Part> left, QueryPlan rest, Supplier<Answer> otherwise) {
+        if (left.isEmpty()) {
+            hits.increment();
+            return engine.run(
+                    new BoundQuery(rest, query.scope(), query.execution(), query.running()).job(false),
+                    query.running());
+        }
+        Part part = left.getFirst();
+        return part.statement.answer(
+                run(query),
+                (shape, rows) -> {
+                    if (rows.values().size() > MAX_HANDED_ROWS) {
+                        return otherwise.get();
+                    }
+                    checks.offer(query, part.plan, shape, rows);
+                    query.scope().supply(part.table, carried(part, rows.values()));
+                    return fromParts(query, left.subList(1, left.size()), rest, otherwise);
+                },
+                otherwise);
+    }
+
+    private static SystemRows carried(Part part, List<@Nullable Object[]> rows) {
+        List<Slot> slots = part.plan.translation().plan().slots();
+        var carried = new SystemRows(part.table);
+        for (@Nullable Object[] row : rows) {
+            carried.add();
+            for (int i = 0; i < row.length; i++) {
+                Object value = row[i];
+                carried.with(
+                        part.table.columns().get(i).name(),
+                        value == null
+                                ? null
+                                : Carriers.write(value, slots.get(i).type()));
+            }
+        }
+        return carried;
     }
 
     String explain(BoundQuery query) {
         if (shapes.policy().memoryBytes() == 0) {
             return "no, because query.maintained_memory is 0";
         }
-        return isEligible(query.plan())
-                ? statement(explained(query.plan())).explain(run(query))
-                : "no, because its answer depends on more than the rows of mirrored tables";
+        if (!isEligible(query.plan())) {
+            return "no, because its answer depends on more than the rows of mirrored tables";
+        }
+        Form form = form(explained(query.plan()));
+        return form.rest == null
+                ? form.whole.explain(run(query))
+                : form.parts.stream()
+                        .map(part -> part.statement.explain(run(query)))
+                        .collect(Collectors.joining("; ", "in parts: ", ""));
     }
 
     /** The text of an explained query has spaces in place of EXPLAIN, so its runs have a plan of their own. */
     private QueryPlan explained(QueryPlan plan) {
-        return statements.asMap().keySet().stream()
+        return forms.asMap().keySet().stream()
                 .filter(other -> other.namespace().equals(plan.namespace())
                         && other.sql().strip().equals(plan.sql().strip())
                         && other.translation().sql().equals(plan.translation().sql()))
@@ -103,23 +174,57 @@ final class MaintainedAnswers implements Shortcut {
                 && !plan.translation().scans().isEmpty();
     }
 
-    private Statement statement(QueryPlan plan) {
-        RelationNamespace namespace = plan.namespace();
-        return statements.get(
-                plan,
-                _ -> shapes.statement(
-                        plan.sql(),
-                        plan.translation().plan(),
-                        table -> Objects.requireNonNull(namespace.mirrored(table))
-                                .schema()));
+    private Form form(QueryPlan plan) {
+        return forms.get(plan, _ -> {
+            Statement whole = statement(plan);
+            Optional<ShapedParts> found = whole.hasShape()
+                    ? Optional.empty()
+                    : ShapedParts.of(plan.translation().plan());
+            try {
+                return found.map(parts -> inParts(plan, whole, parts)).orElse(new Form(whole, List.of(), null));
+            } catch (PgException _) {
+                // A part may use a column that the whole never needs, and that cannot be translated.
+                return new Form(whole, List.of(), null);
+            }
+        });
     }
 
-    private static Statement.Run run(BoundQuery query) {
+    private Form inParts(QueryPlan plan, Statement whole, ShapedParts found) {
+        QueryPlan rest = derived(plan, found.rest());
+        List<Relation.Table> read = Lists.transform(rest.translation().scans(), ScanPlan::table);
+        List<Part> parts = found.parts().stream()
+                .filter(part -> read.contains(part.table()))
+                .map(part -> {
+                    QueryPlan own = derived(plan, part.query());
+                    return new Part(statement(own), own, part.table());
+                })
+                .toList();
+        return new Form(whole, parts, parts.isEmpty() ? null : rest);
+    }
+
+    private static QueryPlan derived(QueryPlan plan, Plan.Select select) {
+        RelationNamespace namespace = plan.namespace();
+        return new QueryPlan(
+                plan.sql(),
+                namespace,
+                Translator.derived(plan.translation(), select, table -> namespace.mirrored(table) != null));
+    }
+
+    private Statement statement(QueryPlan plan) {
+        RelationNamespace namespace = plan.namespace();
+        return shapes.statement(
+                plan.sql(),
+                plan.translation(),
+                table -> Objects.requireNonNull(namespace.mirrored(table)).schema());
+    }
+
+    private Statement.Run run(BoundQuery query) {
         return new Statement.Run(
                 Database.valueOf(query.scope().database().toUpperCase(Locale.ROOT)),
                 query.scope().snapshot(),
                 Evaluator.of(query.execution()),
                 query.running(),
-                query.scope()::moveOn);
+                query.scope()::moveOn,
+                work -> engine.lookUp(query.running(), work));
     }
 }

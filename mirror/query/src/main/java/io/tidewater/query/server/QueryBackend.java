@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.server.Backend;
@@ -10,6 +11,7 @@ import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.pgwire.session.SettingDefinition;
+import io.tidewater.query.duckdb.CLibrary;
 import io.tidewater.query.engine.QueryEngine;
 import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.Mirror;
@@ -18,7 +20,6 @@ import io.tidewater.query.spread.SpreadScans;
 import io.tidewater.query.spread.Worker;
 import io.tidewater.query.warm.Workload;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -37,6 +38,7 @@ public final class QueryBackend implements Backend {
             Users users,
             Supplier<ClusterStatus> status) {
         var maintained = new MaintainedAnswers(context, shapes, engine);
+        CLibrary.expectThreads(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)));
         spread = SpreadScans.of(context, mirror::splitRunner);
         shared = new Shared(
                 context,
@@ -53,19 +55,15 @@ public final class QueryBackend implements Backend {
                 new Activity(),
                 new Workload(context.environment()),
                 new QueryMeters(context.metrics()));
+        context.metrics().watch("connections", shared.activity()::connections);
     }
 
     public Worker shareWorker() {
         return spread.local();
     }
 
-    /** Not virtual: one inside DuckDB would pin its carrier, and with all carriers pinned the store could not be read. */
     public static ThreadFactory sessionThreads() {
-        return Thread.ofPlatform()
-                .name("session-", 0)
-                .daemon()
-                .stackSize(QueryEngine.STACK_BYTES)
-                .factory();
+        return new SessionThreads();
     }
 
     @Override
@@ -94,9 +92,5 @@ public final class QueryBackend implements Backend {
 
     public Workload workload() {
         return shared.workload();
-    }
-
-    public Map<String, Number> gauges() {
-        return Map.of("connections", shared.activity().connections());
     }
 }

@@ -1,7 +1,9 @@
 package io.tidewater.query.server;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Binding;
+import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
@@ -41,6 +43,8 @@ final class QueryPlan {
     private final List<Integer> mirroredScans = new ArrayList<>();
 
     private final List<Mirrored> mirrored = new ArrayList<>();
+    private final List<Mirrored> guardedTables = new ArrayList<>();
+    private final List<Relation.SourceView> guardedViews = new ArrayList<>();
 
     private final Optional<KeyLookups.Prepared> lookup;
     private final Supplier<Optional<LiteralOperands>> literalOperands;
@@ -60,8 +64,12 @@ final class QueryPlan {
             if (table != null) {
                 mirroredScans.add(scan.index());
                 mirrored.add(table);
+                if (translation.guarded().contains(scan.table())) {
+                    guardedTables.add(table);
+                }
             }
         }
+        Iterables.filter(translation.guarded(), Relation.SourceView.class).forEach(guardedViews::add);
     }
 
     String sql() {
@@ -124,23 +132,34 @@ final class QueryPlan {
         return brief;
     }
 
-    boolean hasRun() {
-        return hasRun;
+    /** True once, so that a statement which never recurs costs nothing more. */
+    boolean isFirstRun() {
+        boolean first = !hasRun;
+        if (first) {
+            hasRun = true;
+        }
+        return first;
     }
 
     void noteRun(long nanos) {
-        hasRun = true;
         brief = nanos < BRIEF_NANOS && isRepeatable();
     }
 
-    /** The error for a table that the grants do not cover. */
+    /** The error for a table or view that the grants do not cover. */
     Optional<PgException> denial(Grants grants) {
-        return mirrored.stream()
-                .filter(table -> !grants.covers(table.schema()))
+        return guardedViews.stream()
+                .flatMap(view -> namespace.views().denial(view, grants).stream())
+                .findFirst()
+                .or(() -> tableDenial(grants));
+    }
+
+    private Optional<PgException> tableDenial(Grants grants) {
+        return guardedTables.stream()
+                .filter(table -> !grants.covers(table.schema(), table.feed()))
                 .findFirst()
                 .map(table -> new PgException(
                         SqlState.INSUFFICIENT_PRIVILEGE,
-                        "permission denied for table " + table.schema().name()
+                        "permission denied for table " + table.name()
                                 + Grants.restriction(table.schema())
                                         .map(": it has %s at the source, and needs a grant by name"::formatted)
                                         .orElse("")));

@@ -12,11 +12,13 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.AnswerRows;
+import io.tidewater.query.engine.Failures;
 import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.server.PreparedQuery.Reading;
 import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import java.time.Duration;
@@ -39,6 +41,7 @@ final class QueryRunner implements AutoCloseable {
     private final Client client;
     private final SessionReads reads;
     private final SessionConventions conventions;
+    private final DescriptionGate description;
     private final Supplier<Grants> grants;
     private final Activity.Entry activity;
     private Instant transactionStart = Instant.EPOCH;
@@ -50,6 +53,7 @@ final class QueryRunner implements AutoCloseable {
         environment = shared.context().environment();
         grants = shared.users().grantsOf(client.user());
         conventions = new SessionConventions(client);
+        description = new DescriptionGate(shared.context(), reads);
         reads.latest().ifPresent(snapshot -> conventions.follow(snapshot.database()));
         activity = shared.activity().register(client, environment.now());
     }
@@ -66,15 +70,20 @@ final class QueryRunner implements AutoCloseable {
 
     /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
     PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
-        Reading reading;
+        Optional<Snapshot> likely = reads.likely();
         try {
-            reading = read(enter(reads.likely()), query, declaredTypes);
+            var prepared =
+                    new PreparedQuery(statement, query, declaredTypes, read(enter(likely), query, declaredTypes));
+            if (prepared.readsOnlyNodeState()
+                    || likely.filter(it -> description.holdsBack(it, query)).isEmpty()) {
+                return prepared;
+            }
         } catch (PgException e) {
             if (e.state() == SqlState.SYNTAX_ERROR) {
                 throw e;
             }
-            reading = read(enter(Optional.of(reads.probe())), query, declaredTypes);
         }
+        Reading reading = read(enter(Optional.of(description.await(query))), query, declaredTypes);
         return new PreparedQuery(statement, query, declaredTypes, reading);
     }
 
@@ -106,6 +115,9 @@ final class QueryRunner implements AutoCloseable {
         });
         activity.started(query.statement(), start, running);
         Function<@Nullable Snapshot, T> work = snapshot -> {
+            if (snapshot != null) {
+                description.check(snapshot, query.query());
+            }
             Translated translated = current(enter(Optional.ofNullable(snapshot).or(reads::likely)), query);
             QueryPlan plan = translated.plan();
             IntFunction<@Nullable String> values =
@@ -136,7 +148,7 @@ final class QueryRunner implements AutoCloseable {
         } catch (RuntimeException e) {
             shared.meters().failed().increment();
             activity.finished();
-            throw e;
+            throw e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
         }
     }
 

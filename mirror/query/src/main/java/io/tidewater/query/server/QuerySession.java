@@ -68,6 +68,7 @@ final class QuerySession implements Session {
                         declaredTypes,
                         () -> fetch.move() ? List.of() : cursors.fields(fetch.cursor()),
                         _ -> cursors.fetch(fetch));
+            case Command.Lock lock -> statement(declaredTypes, List::of, _ -> lock(sql, lock));
             case Command.Close close -> statement(declaredTypes, List::of, _ -> cursors.close(close.cursor()));
         };
     }
@@ -79,6 +80,17 @@ final class QuerySession implements Session {
             shared.workload().note(client, query.query(), values, startNanos);
         }
         return rows;
+    }
+
+    private Result lock(String sql, Command.Lock lock) {
+        if (!client.inTransactionBlock()) {
+            throw new PgException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+        }
+        for (String table : lock.tables()) {
+            var _ = runner.prepare(sql, "SELECT 1 FROM " + table, List.of());
+        }
+        return Result.Done.of("LOCK TABLE");
     }
 
     private Result declare(Command.Declare declare, PreparedQuery query, Values values) {

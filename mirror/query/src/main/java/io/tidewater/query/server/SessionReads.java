@@ -35,7 +35,7 @@ final class SessionReads {
             SettingDefinition.duration(MAX_STALENESS, Duration.ZERO),
             SettingDefinition.bool(WHEN_CUT_OFF, false));
 
-    private static final int MAX_MOVES = 2;
+    private static final int MAX_MOVES = 8;
 
     private static final class MovingOn extends RuntimeException {
         private static final long serialVersionUID = 1;

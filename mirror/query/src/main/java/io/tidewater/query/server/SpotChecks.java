@@ -50,14 +50,18 @@ final class SpotChecks {
         dueNanos = new AtomicLong(environment.nanoTime());
     }
 
-    void offer(BoundQuery query, KeptShape shape, Finishing.Rows rows) {
+    /** @param plan that of the query, or of the part of it that the shape answers */
+    void offer(BoundQuery query, QueryPlan plan, KeptShape shape, Finishing.Rows rows) {
         long due = dueNanos.get();
-        if (environment.nanoTime() >= due && dueNanos.compareAndSet(due, Long.MAX_VALUE)) {
+        if (environment.nanoTime() >= due
+                && shape.hasRested(pause.isZero() ? 0 : REST)
+                && dueNanos.compareAndSet(due, Long.MAX_VALUE)) {
             long start = environment.nanoTime();
+            shape.checking();
             try {
                 // It must outlive the statement, whose parameters it reads now.
                 var again = new BoundQuery(
-                        query.plan(), query.scope(), query.execution(), new RunningQuery(NO_USER, Cancellation.NONE));
+                        plan, query.scope(), query.execution(), new RunningQuery(NO_USER, Cancellation.NONE));
                 again.binding();
                 QueryBackend.sessionThreads()
                         .newThread(() -> check(again, shape, rows, start))
@@ -105,7 +109,9 @@ final class SpotChecks {
     private static List<@Nullable String> texts(List<Slot> slots, IntFunction<@Nullable Object> values) {
         List<@Nullable String> texts = new ArrayList<>();
         for (int i = 0; i < slots.size(); i++) {
+            // Either zero of a float may be the least or the greatest.
             Object value = values.apply(i);
+            value = value instanceof Double number ? (Object) (number + 0.0) : value;
             SqlType type = slots.get(i).type();
             texts.add(value == null ? null : ValueText.print(value, type, ZoneOffset.UTC));
         }

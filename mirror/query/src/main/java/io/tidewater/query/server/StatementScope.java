@@ -81,6 +81,11 @@ final class StatementScope {
         return tables.computeIfAbsent(table, this::fill);
     }
 
+    /** For a table that stands for rows which the statement has computed itself. */
+    void supply(Relation.Table table, SystemRows rows) {
+        tables.put(table, rows);
+    }
+
     private SystemRows fill(Relation.Table table) {
         var rows = new SystemRows(table);
         switch (table.name()) {
@@ -88,6 +93,7 @@ final class StatementScope {
             case "nodes" -> StatusRows.nodes(shared.status().get(), grants, rows);
             case "shapes" -> shared.maintained().list(client, rows);
             case "indexes" -> StatusRows.indexes(snapshot(), grants, rows);
+            case "views" -> StatusRows.views(namespace, grants, rows);
             case "tables" -> StatusRows.tables(snapshot(), grants, rows);
             case "pg_stat_activity" -> shared.activity().list(client, rows);
             case "pg_settings" ->
@@ -153,7 +159,7 @@ final class StatementScope {
             }
             case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
             case "#user_types" ->
-                new CatalogRows(namespace, grants, searchPath()).types().directory();
+                new CatalogRows(namespace, grants, searchPath()).types().directory(searchPath());
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);

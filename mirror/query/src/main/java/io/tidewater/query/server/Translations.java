@@ -3,6 +3,7 @@ package io.tidewater.query.server;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.shape.LiteralOperands;
@@ -16,9 +17,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Translates each statement once for all sessions that give it the same meaning. */
 final class Translations {
+    /** A statement that fails slowly must not make all who send it wait in a row. */
+    private static final Duration TURN_PATIENCE = Duration.ofSeconds(10);
+
     private static final long MAX_CHARACTERS = 8 << 20;
 
     /** Snapshots share one list and one set of attributes for as long as their schemas hold, so identity will do. */
@@ -75,6 +81,9 @@ final class Translations {
                     1024 + request.sql().length() + plan.translation().sql().length())
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
+
+    private final Cache<Translator.Request, Lock> turns =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     RelationNamespace namespace(Snapshot snapshot) {
         return namespaces.get(new Schemas(snapshot.tables(), snapshot.database()));
@@ -134,11 +143,23 @@ final class Translations {
 
     private Translated asWritten(RelationNamespace namespace, Translator.Request request) {
         QueryPlan plan = plans.getIfPresent(request);
-        if (plan == null) {
-            var made = new QueryPlan(request.sql(), namespace, Translator.translate(request));
+        return new Translated(request, plan != null ? plan : translateOnce(namespace, request), List.of());
+    }
+
+    /** On a new node a thousand sessions that each translated it would link the same code, and take a minute. */
+    private QueryPlan translateOnce(RelationNamespace namespace, Translator.Request request) {
+        Lock turn = turns.get(request, _ -> new ReentrantLock());
+        boolean mine = Uninterruptibles.tryLockUninterruptibly(turn, TURN_PATIENCE);
+        try {
+            QueryPlan known = plans.getIfPresent(request);
+            QueryPlan made =
+                    known != null ? known : new QueryPlan(request.sql(), namespace, Translator.translate(request));
             // Sessions that translate it at the same time must end up with one plan, and so with one shape.
-            plan = plans.get(request, _ -> made);
+            return plans.get(request, _ -> made);
+        } finally {
+            if (mine) {
+                turn.unlock();
+            }
         }
-        return new Translated(request, plan, List.of());
     }
 }

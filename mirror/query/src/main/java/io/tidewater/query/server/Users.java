@@ -1,41 +1,64 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Settings;
 import io.tidewater.objects.StoreException;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.query.follow.Mirror;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.User;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Who may connect, and what each may read. While the store is out of reach, the last known list holds. */
+/**
+ * Who may connect, and what each may read. A node that is cut off from the store cannot learn of a revocation, so the last
+ * known list holds only for a limited time. After that the node serves the owner alone. An outage of the
+ * whole store does not count, since nobody can revoke anything during one.
+ */
 public final class Users {
     private static final Logger LOG = LoggerFactory.getLogger(Users.class);
 
     private final ScramVerifier owner;
     private final AccessStore store;
+    private final Environment environment;
+    private final Standstill standstill;
+    private final Duration timeout;
+    private final AtomicLong trustedUntilNanos;
 
-    public Users(String ownerPassword, AccessStore store) {
+    public Users(String ownerPassword, AccessStore store, Mirror mirror, Environment environment, Duration timeout) {
+        this.standstill = new Standstill(mirror, environment);
+        this.environment = environment;
+        this.timeout = timeout;
+        this.trustedUntilNanos = new AtomicLong(environment.nanoTime());
         this.owner = ScramVerifier.forPassword(ownerPassword);
         this.store = store;
     }
 
     /** Looks for changes to the users. */
     public void refresh() {
+        // Counted from the request, since a slow reply says nothing of the time in between.
+        long until = environment.nanoTime() + timeout.toNanos();
         try {
             store.refresh();
+            trustUntil(until);
         } catch (StoreException e) {
             LOG.debug("The users could not be read", e);
+            if (standstill.hasLasted(timeout.dividedBy(2))) {
+                trustUntil(until);
+            }
         } catch (RuntimeException e) {
-            LOG.warn("The stored users are unreadable, so the last list that was read holds: {}", e.getMessage());
+            LOG.warn("The stored users are unreadable: {}", e.getMessage());
         }
     }
 
@@ -47,13 +70,14 @@ public final class Users {
         return store.current().user(name).map(user -> ScramVerifier.parse(user.passwordVerifier()));
     }
 
-    /** The grants, whenever asked, of the user who has this name now. It throws once that user has been removed. */
+    /** The grants, whenever asked, of the user who has this name now. It throws once that user has been removed, or
+     * may have been. */
     Supplier<Grants> grantsOf(String name) {
         if (name.equals(ClusterConfig.OWNER)) {
             return () -> Grants.OWNER;
         }
-        var id = store.current().user(name).orElseThrow(() -> removed(name)).id();
-        return () -> store.current()
+        var id = trusted().user(name).orElseThrow(() -> removed(name)).id();
+        return () -> trusted()
                 .user(name)
                 .filter(user -> user.id().equals(id))
                 .orElseThrow(() -> removed(name))
@@ -66,6 +90,28 @@ public final class Users {
         return Stream.concat(
                         Stream.of(ClusterConfig.OWNER), list.users().stream().map(User::name))
                 .toList();
+    }
+
+    private AccessList trusted() {
+        if (hasLapsed()) {
+            refresh();
+            if (hasLapsed()) {
+                throw new PgException(
+                                SqlState.CANNOT_CONNECT_NOW,
+                                "this node cannot confirm your grants, because it cannot read them from the store")
+                        .withHint("Try another query node. One that is cut off trusts grants for the setting %s."
+                                .formatted(Settings.QUERY_ACCESS_TIMEOUT.name()));
+            }
+        }
+        return store.current();
+    }
+
+    private void trustUntil(long nanos) {
+        trustedUntilNanos.updateAndGet(known -> nanos - known > 0 ? nanos : known);
+    }
+
+    private boolean hasLapsed() {
+        return environment.nanoTime() - trustedUntilNanos.get() >= 0;
     }
 
     private static PgException removed(String name) {

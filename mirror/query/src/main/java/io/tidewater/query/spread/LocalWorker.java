@@ -2,7 +2,6 @@ package io.tidewater.query.spread;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
-import io.tidewater.base.Environment;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.run.SplitRunner;
@@ -12,21 +11,21 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/** Runs each share on its caller's thread, and only a few at once, whichever nodes they come from. */
+/** Runs only a few shares at once, whichever nodes they come from: in a process apart, or else on their callers' threads. */
 public final class LocalWorker implements Worker {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
     private final Supplier<Optional<SplitRunner>> runner;
-    private final Environment environment;
+    private final ShareProcess process;
     private final Counter shares;
     private final int threads;
     private final Semaphore places;
 
     /** @param runner empty while the node loads the mirror's logs */
-    public LocalWorker(Supplier<Optional<SplitRunner>> runner, Environment environment, Counter shares, int threads) {
+    LocalWorker(Supplier<Optional<SplitRunner>> runner, ShareProcess process, Counter shares, int threads) {
         this.shares = shares;
         this.runner = runner;
-        this.environment = environment;
+        this.process = process;
         this.threads = threads;
         places = new Semaphore(threads, true);
     }
@@ -47,11 +46,7 @@ public final class LocalWorker implements Worker {
         try {
             SplitRunner loaded = runner.get().orElseThrow(NotLoadedException::new);
             shares.increment();
-            return SplitRunner.aggregate(
-                    loaded.sweep(share, cancellation),
-                    ColumnTotals.of(share.columns().size()),
-                    environment,
-                    1);
+            return process.totals(share, cancellation).orElseGet(() -> loaded.totals(share, cancellation));
         } finally {
             places.release();
         }

@@ -40,8 +40,8 @@ public final class SpreadScans {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
     private static final int SHARES_PER_THREAD = 4;
 
-    /** About a second's work, of which the first waits for the store are a small part. */
-    private static final int MAX_SHARE_GROUPS = 8192;
+    /** About two seconds' work, of which the first waits for the store are a small part. */
+    private static final int MAX_SHARE_GROUPS = 2048;
 
     private record Share(Split split, CompletableFuture<ColumnTotals> totals) {}
 
@@ -59,13 +59,14 @@ public final class SpreadScans {
         Environment environment = context.environment();
         Supplier<SSLContext> tls = Suppliers.memoize(() ->
                 ClusterTls.forHost(context.config(), context.self().host()).context());
+        // More than a heavy query gets, since a share often waits for the store, and runs at a low priority.
+        int threads = EngineLimits.of(context).heavyThreads() + 2;
         return new SpreadScans(
-                // One more than a heavy query gets, since a share begins by waiting for the store.
                 new LocalWorker(
                         runner,
-                        environment,
+                        new ShareProcess(context, threads),
                         context.metrics().counter("scan_shares"),
-                        EngineLimits.of(context).heavyThreads() + 1),
+                        threads),
                 context.config().nodes(Role.QUERY).stream()
                         .filter(node -> !node.name().equals(context.self().name()))
                         .<Worker>map(node -> new RemoteWorker(node, tls.get(), environment))

@@ -1,57 +1,77 @@
 package io.tidewater.query.system;
 
-import static java.util.stream.Collectors.joining;
-
 import com.google.common.hash.Hashing;
+import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Comment;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Describes, in PostgreSQL's catalog tables, the relations that one user may read. */
 public final class CatalogRows {
     private static final Map<String, Long> WELL_KNOWN_SCHEMAS = Map.of("pg_catalog", 11L, "public", 2200L);
-    private static final long FIRST_SYSTEM_OID = 12_000;
     private static final long FIRST_USER_OID = 16_384;
     private static final long HEAP = 2;
     private static final long BTREE = 403;
 
     /** A table's objects have consecutive ids, in this order. */
-    private enum Part {
+    enum Part {
         TABLE,
         FEED,
         INDEX,
         CONSTRAINT;
 
         long oid(TableSchema table) {
-            return FIRST_USER_OID + (long) values().length * table.id() + ordinal();
+            return oid(table.id());
+        }
+
+        long oid(int tableOrViewId) {
+            return FIRST_USER_OID + (long) values().length * tableOrViewId + ordinal();
         }
     }
 
-    private record Attribute(String name, SqlType type, boolean notNull) {}
+    private record Attribute(String name, SqlType type, int modifier, boolean notNull) {
+        Attribute(String name, SqlType type, boolean notNull) {
+            this(name, type, type.modifier(), notNull);
+        }
+    }
 
     private record Entry(long oid, String schema, String name, char kind, boolean indexed, List<Attribute> columns) {}
 
     private final RelationNamespace namespace;
     private final SearchPath path;
     private final List<TableSchema> tables;
+    private final List<TableSchema> feeds;
+    private final List<SourceView> views;
 
     public CatalogRows(RelationNamespace namespace, Grants grants, SearchPath path) {
         this.namespace = namespace;
         this.path = path;
         tables = namespace.tables().stream()
                 .filter(table -> grants.covers(table))
+                .toList();
+        feeds = namespace.tables().stream()
+                .filter(table -> grants.covers(table, true))
+                .toList();
+        views = namespace.views().all().stream()
+                .filter(view -> namespace.views().isGranted(view, grants))
                 .toList();
     }
 
@@ -60,18 +80,39 @@ public final class CatalogRows {
         switch (table) {
             case "pg_namespace" ->
                 schemas().forEach(name -> out.add().with("oid", schemaOid(name)).with("nspname", name));
-            case "pg_class" -> entries().forEach(entry -> addClass(entry, out));
+            case "pg_class" -> {
+                Set<Long> linked = foreignKeys().tableOids();
+                entries().forEach(entry -> addClass(entry, out).with("relhastriggers", linked.contains(entry.oid())));
+            }
             case "pg_attribute" -> entries().forEach(entry -> addAttributes(entry, out));
             case "pg_type" -> types().addTypes(out);
             case "pg_range" -> TypeRows.addRanges(out);
             case "pg_enum" -> types().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
-            case "pg_constraint" -> keyed().forEach(keyed -> addConstraint(keyed, out));
+            case "pg_constraint" -> {
+                keyed().forEach(keyed -> addConstraint(keyed, out));
+                foreignKeys().addConstraints(out);
+            }
+            case "tidewater_foreign_key_columns" -> foreignKeys().addColumns(out);
+            case "pg_description" -> addComments(out);
+            case "tidewater_view_queries" ->
+                views.forEach(view -> out.add()
+                        .with("oid", Part.TABLE.oid(view.id()))
+                        .with(
+                                "query",
+                                view.definition()
+                                        .map(SourceView.Definition::query)
+                                        .orElse(null)));
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
             case "tidewater_visible" ->
                 entries().stream()
                         .filter(this::isVisible)
                         .forEach(entry -> out.add().with("oid", entry.oid()));
+            case "pg_extension" -> OwnExtension.describe(out);
+            case "pg_depend" -> {
+                addOwnObjects(out);
+                addViewInputs(out);
+            }
             case "pg_am" -> {
                 out.add().with("oid", HEAP).with("amname", "heap").with("amtype", "t");
                 out.add().with("oid", BTREE).with("amname", "btree").with("amtype", "i");
@@ -96,6 +137,37 @@ public final class CatalogRows {
         }
     }
 
+    private void addOwnObjects(SystemRows out) {
+        SystemSchema.INSTANCE.relations().stream()
+                .filter(relation -> relation.schema().equals(SystemSchema.OWN))
+                .forEach(relation -> OwnExtension.addMember("pg_class", SystemSchema.INSTANCE.oid(relation), out));
+        if (tables.stream().noneMatch(table -> table.namespace().equals(SystemSchema.OWN))) {
+            OwnExtension.addMember("pg_namespace", schemaOid(SystemSchema.OWN), out);
+        }
+        feeds.forEach(table -> OwnExtension.addMember("pg_class", Part.FEED.oid(table), out));
+        types().opaqueIds().forEach(oid -> OwnExtension.addMember("pg_type", oid, out));
+    }
+
+    /** By these pg_dump puts a view after what it reads. */
+    private void addViewInputs(SystemRows out) {
+        Map<Long, Integer> ids = new HashMap<>();
+        tables.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> ids.put(oid, table.id())));
+        views.forEach(view -> ids.put(view.oid(), view.id()));
+        for (SourceView view : views) {
+            view.definition().stream()
+                    .flatMap(definition -> definition.inputs().stream())
+                    .flatMap(input -> Stream.ofNullable(ids.get(input.oid())))
+                    .forEach(input -> out.add()
+                            .with("classid", CatalogIds.BY_NAME.get("pg_class"))
+                            .with("objid", Part.TABLE.oid(view.id()))
+                            .with("objsubid", 0)
+                            .with("refclassid", CatalogIds.BY_NAME.get("pg_class"))
+                            .with("refobjid", Part.TABLE.oid(input))
+                            .with("refobjsubid", 0)
+                            .with("deptype", 'n'));
+        }
+    }
+
     /** The bytes of each table's target files. */
     public void fillSizes(Snapshot snapshot, SystemRows out) {
         for (TableSchema table : tables) {
@@ -106,13 +178,15 @@ public final class CatalogRows {
     }
 
     public TypeRows types() {
-        return new TypeRows(tables);
+        return new TypeRows(Stream.concat(tables.stream(), feeds.stream()).toList(), views);
     }
 
     private Set<String> schemas() {
         Set<String> schemas = new LinkedHashSet<>(SystemSchema.SCHEMAS);
         schemas.add("public");
         tables.forEach(table -> schemas.add(table.namespace()));
+        feeds.forEach(table -> schemas.add(table.namespace()));
+        views.forEach(view -> schemas.add(view.heading().namespace()));
         schemas.addAll(types().schemas());
         return schemas;
     }
@@ -123,6 +197,39 @@ public final class CatalogRows {
                 name,
                 FIRST_USER_OID
                         + (Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt() >>> 2));
+    }
+
+    private ForeignKeyRows foreignKeys() {
+        return new ForeignKeyRows(namespace, tables, path);
+    }
+
+    private void addComments(SystemRows out) {
+        for (TableSchema table : tables) {
+            SourceView.oidOf(table)
+                    .ifPresent(oid -> addComments(
+                            oid, table.id(), List.copyOf(columnsById(table).keySet()), out));
+        }
+        for (SourceView view : views) {
+            addComments(
+                    view.oid(),
+                    view.id(),
+                    IntStream.rangeClosed(1, view.heading().columns().size())
+                            .boxed()
+                            .toList(),
+                    out);
+        }
+    }
+
+    private void addComments(long sourceOid, int id, List<Integer> columnIds, SystemRows out) {
+        for (Comment comment : Comment.of(namespace.database(), sourceOid)) {
+            if (comment.columnId() == 0 || columnIds.contains(comment.columnId())) {
+                out.add()
+                        .with("objoid", Part.TABLE.oid(id))
+                        .with("classoid", CatalogIds.BY_NAME.get("pg_class"))
+                        .with("objsubid", columnIds.indexOf(comment.columnId()) + 1)
+                        .with("description", comment.text());
+            }
+        }
     }
 
     private List<TableSchema> keyed() {
@@ -136,7 +243,7 @@ public final class CatalogRows {
                     .map(column -> new Attribute(column.name(), column.type(), false))
                     .toList();
             entries.add(new Entry(
-                    FIRST_SYSTEM_OID + entries.size(), relation.schema(), relation.name(), 'v', false, columns));
+                    SystemSchema.INSTANCE.oid(relation), relation.schema(), relation.name(), 'v', false, columns));
         }
         entries.removeIf(entry -> namespace.isMirrored(new QualifiedName(entry.schema(), entry.name())));
         for (TableSchema table : tables) {
@@ -149,11 +256,6 @@ public final class CatalogRows {
                     'r',
                     keyed,
                     List.copyOf(columnsById(table).values())));
-            var feed = new Mirrored(table, true);
-            if (namespace.contains(feed)) {
-                entries.add(new Entry(
-                        Part.FEED.oid(table), schema, feed.name(), 'v', false, attributes(feed.columns(), false)));
-            }
             if (keyed) {
                 entries.add(new Entry(
                         Part.INDEX.oid(table),
@@ -164,6 +266,25 @@ public final class CatalogRows {
                         attributes(table.keyColumns(), false)));
             }
         }
+        for (SourceView view : views) {
+            List<Attribute> columns = MirroredViews.columns(view).stream()
+                    .map(column -> new Attribute(column.name(), column.type(), column.modifier(), false))
+                    .toList();
+            SourceView.Heading heading = view.heading();
+            entries.add(new Entry(Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', false, columns));
+        }
+        for (TableSchema table : feeds) {
+            var feed = new Mirrored(table, true);
+            if (namespace.contains(feed)) {
+                entries.add(new Entry(
+                        Part.FEED.oid(table),
+                        table.namespace(),
+                        feed.name(),
+                        'v',
+                        false,
+                        attributes(feed.columns(), false)));
+            }
+        }
         return entries;
     }
 
@@ -171,7 +292,7 @@ public final class CatalogRows {
         NavigableMap<Integer, Attribute> columns = new TreeMap<>();
         List<Attribute> stored = attributes(table.sourceColumns(), true);
         for (int i = 0; i < stored.size(); i++) {
-            columns.put(table.sourceColumns().get(i).id(), stored.get(i));
+            columns.put(Column.place(table.sourceColumns().get(i).id()), stored.get(i));
         }
         new Mirrored(table, false)
                 .computedColumns()
@@ -195,8 +316,8 @@ public final class CatalogRows {
                         .isPresent();
     }
 
-    private static void addClass(Entry entry, SystemRows out) {
-        out.add()
+    private static SystemRows addClass(Entry entry, SystemRows out) {
+        return out.add()
                 .with("oid", entry.oid())
                 .with("relname", entry.name())
                 .with("relnamespace", schemaOid(entry.schema()))
@@ -214,7 +335,7 @@ public final class CatalogRows {
                     .with("attname", column.name())
                     .with("attnum", ++number)
                     .with("atttypid", column.type().oid())
-                    .with("atttypmod", column.type().modifier())
+                    .with("atttypmod", column.modifier())
                     .with("attlen", TypeRows.length(column.type()))
                     .with("attstorage", TypeRows.length(column.type()) < 0 ? "x" : "p")
                     .with("attnotnull", column.notNull())
@@ -229,7 +350,7 @@ public final class CatalogRows {
                 .with("indrelid", Part.TABLE.oid(table))
                 .with("indnatts", zeros.size())
                 .with("indnkeyatts", zeros.size())
-                .with("indkey", keyNumbers(table))
+                .with("indkey", numbers(table, table.keyColumnIds()))
                 .with("indcollation", zeros)
                 .with("indclass", zeros)
                 .with("indoption", zeros);
@@ -242,13 +363,11 @@ public final class CatalogRows {
                 .with("connamespace", schemaOid(table.namespace()))
                 .with("conrelid", Part.TABLE.oid(table))
                 .with("conindid", Part.INDEX.oid(table))
-                .with("conkey", keyNumbers(table));
+                .with("conkey", numbers(table, table.keyColumnIds()));
     }
 
     private static void addKeyColumns(TableSchema table, SystemRows out) {
-        String columns = table.keyColumns().stream()
-                .map(column -> Quoting.identifierIfNeeded(column.name()))
-                .collect(joining(", ", "(", ")"));
+        String columns = ForeignKeyRows.list(names(table, table.keyColumnIds()));
         String index = "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
                 .formatted(
                         Quoting.identifierIfNeeded(keyName(table)),
@@ -271,14 +390,24 @@ public final class CatalogRows {
         }
     }
 
-    private static List<Integer> keyNumbers(TableSchema table) {
+    static boolean hasColumns(TableSchema table, List<Integer> ids) {
+        return columnsById(table).keySet().containsAll(ids);
+    }
+
+    /** Their {@code attnum}s, which have no gaps here. */
+    static List<Integer> numbers(TableSchema table, List<Integer> ids) {
         NavigableMap<Integer, Attribute> columns = columnsById(table);
-        return table.keyColumnIds().stream()
-                .map(id -> columns.headMap(id, true).size())
+        return ids.stream().map(id -> columns.headMap(id, true).size()).toList();
+    }
+
+    static List<String> names(TableSchema table, List<Integer> ids) {
+        NavigableMap<Integer, Attribute> columns = columnsById(table);
+        return ids.stream()
+                .map(id -> Objects.requireNonNull(columns.get(id)).name())
                 .toList();
     }
 
-    private static String keyName(TableSchema table) {
+    static String keyName(TableSchema table) {
         return table.name() + "_pkey";
     }
 }

@@ -14,12 +14,16 @@ import java.util.List;
 public record Mirrored(TableSchema schema, boolean feed) {
     static final String FEED_SUFFIX = "$changes";
 
-    String name() {
+    public String name() {
         return feed ? schema.name() + FEED_SUFFIX : schema.name();
     }
 
     List<Column> columns() {
         return feed ? ChangeColumns.of(schema) : schema.sourceColumns();
+    }
+
+    boolean isPartitioned() {
+        return !feed && schema.attributes().get("partitioned").isPresent();
     }
 
     /** A feed has none, since a delete lacks the values to compute them from. */

@@ -29,6 +29,8 @@ public final class RelationNamespace {
     private static final String OWN_SCHEMA_ALIAS = "pg_tidewater";
 
     private final List<TableSchema> tables;
+    private final Attributes database;
+    private final MirroredViews views;
     private final SourceNames sourceNames;
     private final Collations collations;
     private final Map<QualifiedName, Mirrored> mirrored = new HashMap<>();
@@ -60,6 +62,12 @@ public final class RelationNamespace {
         }
 
         @Override
+        public boolean isPartitioned(Relation.Table table) {
+            Mirrored found = namespace.mirrored(table);
+            return found != null && found.isPartitioned();
+        }
+
+        @Override
         public List<Relation.Computed> computedColumns(Relation.Table table) {
             Mirrored found = namespace.mirrored(table);
             return found == null ? List.of() : found.computedColumns();
@@ -74,14 +82,19 @@ public final class RelationNamespace {
 
     public RelationNamespace(List<TableSchema> tables, Attributes database) {
         this.tables = tables;
+        this.database = database;
+        views = new MirroredViews(tables, database);
         sourceNames = SourceNames.of(database);
         collations = CollationAttributes.of(database);
         // Tables come last, so that one whose own name ends in $changes hides the feed and not the reverse.
         for (boolean feed : new boolean[] {true, false}) {
             for (TableSchema table : tables) {
                 var relation = new Mirrored(table, feed);
-                if (!feed || !sourceNames.hasRelation(table.namespace(), relation.name())) {
-                    mirrored.put(new QualifiedName(table.namespace(), relation.name()), relation);
+                var name = new QualifiedName(table.namespace(), relation.name());
+                if (!feed
+                        || !(sourceNames.hasRelation(name.schema(), name.name())
+                                || views.find(name).isPresent())) {
+                    mirrored.put(name, relation);
                 }
             }
         }
@@ -89,6 +102,14 @@ public final class RelationNamespace {
 
     public List<TableSchema> tables() {
         return tables;
+    }
+
+    public MirroredViews views() {
+        return views;
+    }
+
+    Attributes database() {
+        return database;
     }
 
     /** What a relation from {@link #catalog} stands for, or null if it is a system table. */
@@ -107,7 +128,7 @@ public final class RelationNamespace {
     }
 
     boolean isMirrored(QualifiedName name) {
-        return mirrored.containsKey(name);
+        return mirrored.containsKey(name) || views.find(name).isPresent();
     }
 
     /** The first schema on the path that has a relation of this name. */
@@ -115,7 +136,7 @@ public final class RelationNamespace {
         return Stream.concat(path.withImplicit().stream(), path.closed())
                 .filter(schema -> {
                     var qualified = new QualifiedName(schema, name);
-                    return mirrored.containsKey(qualified)
+                    return isMirrored(qualified)
                             || sourceNames.hasRelation(schema, name)
                             || (showsSystemSchema(schema, path) && system(qualified) != null);
                 })
@@ -127,7 +148,9 @@ public final class RelationNamespace {
         return sourceNames.hasSchema(name)
                 || (name.equals("public") && sourceNames.unmirrored().isEmpty())
                 || (SystemSchema.SCHEMAS.contains(name) && showsSystemSchema(name, path))
-                || tables.stream().anyMatch(table -> table.namespace().equals(name));
+                || tables.stream().anyMatch(table -> table.namespace().equals(name))
+                || views.all().stream()
+                        .anyMatch(view -> view.heading().namespace().equals(name));
     }
 
     /** Through {@code $user}, a role called tidewater would get {@code tidewater.status} ahead of a table called status. */
@@ -139,6 +162,10 @@ public final class RelationNamespace {
         Mirrored table = mirrored.get(name);
         if (table != null) {
             return Optional.of(table.relation());
+        }
+        Optional<Relation> view = views.find(name).map(views::relation);
+        if (view.isPresent()) {
+            return view;
         }
         Relation system = system(name);
         if (sourceNames.hasRelation(name.schema(), name.name())

@@ -1,13 +1,19 @@
 package io.tidewater.query.system;
 
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.dialect.Translator;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
+import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Fills the tables of the schema {@code tidewater}. */
 public final class StatusRows {
@@ -82,9 +88,34 @@ public final class StatusRows {
                 .with("bytes", index.bytes());
     }
 
+    public static void views(RelationNamespace namespace, Grants grants, SystemRows out) {
+        MirroredViews views = namespace.views();
+        for (SourceView view : views.all()) {
+            if (views.isGranted(view, grants)) {
+                out.add()
+                        .with("schema", view.heading().namespace())
+                        .with("name", view.heading().name())
+                        .with("id", view.id())
+                        .with("restriction", views.restriction(view).orElse(null))
+                        .with("problem", problem(namespace, view.heading()));
+            }
+        }
+    }
+
+    private static @Nullable String problem(RelationNamespace namespace, SourceView.Heading view) {
+        try {
+            String sql = "SELECT count(*) FROM %s.%s"
+                    .formatted(Quoting.identifier(view.namespace()), Quoting.identifier(view.name()));
+            var _ = Translator.translate(sql, List.of(), ZoneOffset.UTC, namespace.catalog("", SearchPath.EMPTY));
+            return null;
+        } catch (PgException e) {
+            return e.getMessage();
+        }
+    }
+
     public static void tables(Snapshot snapshot, Grants grants, SystemRows out) {
         for (TableSchema table : snapshot.tables()) {
-            if (!grants.covers(table)) {
+            if (!grants.coversTableOrFeed(table)) {
                 continue;
             }
             Snapshot.TableSummary summary = snapshot.summary(table.id());
@@ -92,6 +123,7 @@ public final class StatusRows {
                     .with("schema", table.namespace())
                     .with("name", table.name())
                     .with("id", table.id())
+                    .with("first_id", Grants.firstId(table))
                     .with("restriction", Grants.restriction(table).orElse(null))
                     .with("target_files", summary.targetFiles())
                     .with("target_rows", summary.targetRows())

@@ -3,14 +3,17 @@ package io.tidewater.query.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.Resources;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.sql.Lexer;
 import io.tidewater.pgwire.sql.TokenCursor;
@@ -31,6 +34,7 @@ final class SystemSchema {
     static final String PG_CATALOG = "pg_catalog";
     static final String OWN = "tidewater";
     static final List<String> SCHEMAS = List.of(PG_CATALOG, "information_schema", OWN);
+    private static final long FIRST_OID = 12_000;
     static final SystemSchema INSTANCE = new SystemSchema();
 
     private final Map<QualifiedName, Relation> relations = new LinkedHashMap<>();
@@ -39,9 +43,9 @@ final class SystemSchema {
     private final ListMultimap<String, CatalogFunction> functions = ArrayListMultimap.create();
 
     private SystemSchema() {
-        for (String schema : SCHEMAS) {
+        for (String file : Iterables.concat(SCHEMAS, List.of("absent_objects"))) {
             try {
-                String script = Resources.toString(Resources.getResource(SystemSchema.class, schema + ".sql"), UTF_8);
+                String script = Resources.toString(Resources.getResource(SystemSchema.class, file + ".sql"), UTF_8);
                 Lexer.split(script).forEach(statement -> define(TokenCursor.of(statement.sql())));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -58,10 +62,16 @@ final class SystemSchema {
         return relations.values();
     }
 
+    long oid(Relation relation) {
+        return CatalogIds.BY_NAME.getOrDefault(
+                relation.name(), FIRST_OID + Iterables.indexOf(relations.keySet(), QualifiedName.of(relation)::equals));
+    }
+
     /** A view's columns are known only by translating it, which is put off until someone asks. */
     List<Relation.Attribute> columns(Relation relation) {
         return switch (relation) {
             case Relation.Table table -> table.columns();
+            case Relation.SourceView view -> throw new IllegalArgumentException(view.name() + " is no system view");
             case Relation.View view -> viewColumns.computeIfAbsent(view, SystemSchema::describe);
         };
     }
@@ -115,6 +125,11 @@ final class SystemSchema {
             }
         } while (tokens.acceptSymbol(","));
         tokens.expectSymbol(")");
+        Long id = CatalogIds.BY_NAME.get(name.name());
+        if (id != null) {
+            columns.add(new Relation.Attribute(columns.size() + 1, "tableoid", SqlType.of(Kind.OID), Collations.C));
+            values.put("tableoid", id.toString());
+        }
         relations.put(name, new Relation.Table(name.schema(), name.name(), List.copyOf(columns), List.of()));
         defaults.put(name, values);
     }

@@ -3,6 +3,7 @@ package io.tidewater.query.system;
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Json;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
@@ -10,6 +11,7 @@ import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.TypeIdentity;
 import io.tidewater.pgwire.UserType;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,29 +25,42 @@ public final class TypeRows {
 
     private final Map<UserType, SqlType> userTypes = new LinkedHashMap<>();
 
-    TypeRows(List<TableSchema> tables) {
-        tables.stream()
+    TypeRows(List<TableSchema> tables, List<SourceView> views) {
+        Stream<SqlType> ofTables = tables.stream()
                 .flatMap(table -> Stream.concat(
                         table.columns().stream().map(column -> SqlType.of(column.type())),
-                        new Mirrored(table, false).computedColumns().stream().map(Relation.Computed::type)))
-                .map(SqlType::scalar)
-                .forEach(type -> {
-                    if (type.identity() instanceof UserType user) {
-                        userTypes.putIfAbsent(user, type);
-                    }
-                });
+                        new Mirrored(table, false).computedColumns().stream().map(Relation.Computed::type)));
+        Stream<SqlType> ofViews = views.stream()
+                .flatMap(view -> MirroredViews.columns(view).stream())
+                .map(ResultColumn::type);
+        Stream.concat(ofTables, ofViews).map(SqlType::scalar).forEach(type -> {
+            if (type.identity() instanceof UserType user) {
+                userTypes.putIfAbsent(user, type);
+            }
+        });
     }
 
-    /** A JSON object that maps the ids of the source's types to their names, and their names to their ids. */
-    public String directory() {
+    /** A JSON object that maps the ids of the source's types to their names under this path, and their names to their ids. */
+    public String directory(SearchPath path) {
         Map<String, Object> both = new TreeMap<>();
         userTypes.values().stream()
                 .flatMap(type -> Stream.of(type, type.array()))
                 .forEach(type -> {
-                    both.put(Integer.toString(type.oid()), type.toString());
+                    boolean hidden = type.scalar().identity() instanceof UserType user
+                            && user.schema().equals("public")
+                            && !path.schemas().contains("public");
+                    both.put(Integer.toString(type.oid()), (hidden ? "public." : "") + type);
                     both.put(type.toString(), type.oid());
                 });
         return Json.text(both);
+    }
+
+    /** The source's types of which the mirror knows only the names. */
+    List<Integer> opaqueIds() {
+        return userTypes.keySet().stream()
+                .filter(type -> !type.isEnum())
+                .map(UserType::oid)
+                .toList();
     }
 
     List<String> schemas() {
@@ -102,6 +117,7 @@ public final class TypeRows {
                 .with("oid", type.oid())
                 .with("typname", name)
                 .with("typlen", length(type))
+                .with("typstorage", length(type) < 0 ? "x" : "p")
                 .with("typinput", functionPrefix + "in")
                 .with("typoutput", functionPrefix + "out")
                 .with("typreceive", functionPrefix + "recv")

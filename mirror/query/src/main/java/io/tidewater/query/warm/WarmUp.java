@@ -1,5 +1,6 @@
 package io.tidewater.query.warm;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
@@ -11,7 +12,6 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.server.Backend;
 import io.tidewater.query.agree.PeerPort;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -31,11 +32,13 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int GREETING = 0x81;
-    private static final int PATIENCE_MILLIS = 1000;
     private static final int PEERS_ASKED = 3;
 
     /** With the start of the process, that is within what {@code tidewater start} waits for. */
-    private static final Duration LIMIT = Duration.ofSeconds(10);
+    private static final Duration LIMIT = Duration.ofSeconds(15);
+
+    /** One alone would spend the time waiting for the store and for shapes. */
+    private static final int SESSIONS = 4;
 
     private static final int MIN_SAMPLES = 100;
 
@@ -69,7 +72,7 @@ public final class WarmUp implements AutoCloseable {
         });
         thread = threads.newThread(() -> {
             try {
-                warm(canAnswer);
+                warm(canAnswer, threads);
             } finally {
                 ended = true;
             }
@@ -88,7 +91,7 @@ public final class WarmUp implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private void warm(BooleanSupplier canAnswer) {
+    private void warm(BooleanSupplier canAnswer, ThreadFactory threads) {
         List<Sample> samples = peersSamples();
         if (samples.size() < MIN_SAMPLES) {
             return;
@@ -96,15 +99,27 @@ public final class WarmUp implements AutoCloseable {
         while (!canAnswer.getAsBoolean() && !isOver()) {
             environment.sleep(Duration.ofMillis(20));
         }
+        var runs = new LongAdder();
+        List<Thread> rehearsing = Lists.partition(samples, Math.ceilDiv(samples.size(), SESSIONS)).stream()
+                .map(share -> threads.newThread(() -> rehearse(share, runs)))
+                .toList();
+        rehearsing.forEach(Thread::start);
+        rehearsing.forEach(Uninterruptibles::joinUninterruptibly);
+        LOG.info(
+                "Warmed up with about {} runs of a peer's queries, in {} ms.",
+                runs.sum(),
+                Duration.ofNanos(environment.nanoTime() - startNanos).toMillis());
+    }
+
+    private void rehearse(List<Sample> samples, LongAdder runs) {
         Map<Sample.Login, Rehearser> sessions = new HashMap<>();
-        long runs = 0;
         try {
             for (long fastSince = environment.nanoTime();
                     !isOver() && environment.nanoTime() - fastSince < STEADY.toNanos(); ) {
                 long slow = samples.stream()
                         .filter(sample -> !isOver() && isSlow(sample, sessions))
                         .count();
-                runs += samples.size();
+                runs.add(samples.size());
                 if (slow > samples.size() / 100) {
                     fastSince = environment.nanoTime();
                 }
@@ -112,10 +127,6 @@ public final class WarmUp implements AutoCloseable {
         } finally {
             sessions.values().forEach(Rehearser::close);
         }
-        LOG.info(
-                "Warmed up with about {} runs of a peer's queries, in {} ms.",
-                runs,
-                Duration.ofNanos(environment.nanoTime() - startNanos).toMillis());
     }
 
     private boolean isSlow(Sample sample, Map<Sample.Login, Rehearser> sessions) {
@@ -144,9 +155,7 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private static List<Sample> ask(NodeSpec peer, SSLContext tls) {
-        try (Socket socket = tls.getSocketFactory().createSocket()) {
-            socket.connect(new InetSocketAddress(peer.host(), peer.peerPort()), PATIENCE_MILLIS);
-            socket.setSoTimeout(PATIENCE_MILLIS);
+        try (Socket socket = PeerPort.connect(peer, tls)) {
             socket.getOutputStream().write(GREETING);
             return List.of(Json.MAPPER.readValue(socket.getInputStream(), Sample[].class));
         } catch (IOException e) {

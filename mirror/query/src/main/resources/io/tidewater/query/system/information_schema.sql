@@ -109,6 +109,21 @@ SELECT
 FROM
   pg_catalog.tidewater_key_columns
 WHERE
+  ordinal = 1
+UNION ALL
+SELECT
+  current_database(),
+  schema_name,
+  key_name,
+  current_database(),
+  schema_name,
+  table_name,
+  'FOREIGN KEY',
+  is_deferrable,
+  initially_deferred
+FROM
+  pg_catalog.tidewater_foreign_key_columns
+WHERE
   ordinal = 1;
 
 CREATE VIEW information_schema.key_column_usage AS
@@ -123,7 +138,20 @@ SELECT
   ordinal AS ordinal_position,
   NULL::int4 AS position_in_unique_constraint
 FROM
-  pg_catalog.tidewater_key_columns;
+  pg_catalog.tidewater_key_columns
+UNION ALL
+SELECT
+  current_database(),
+  schema_name,
+  key_name,
+  current_database(),
+  schema_name,
+  table_name,
+  column_name,
+  ordinal,
+  target_ordinal
+FROM
+  pg_catalog.tidewater_foreign_key_columns;
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT
@@ -135,19 +163,36 @@ SELECT
   constraint_schema,
   constraint_name
 FROM
-  information_schema.key_column_usage;
+  information_schema.key_column_usage
+WHERE
+  position_in_unique_constraint IS NULL
+UNION ALL
+SELECT
+  current_database(),
+  target_schema,
+  target_table,
+  target_column,
+  current_database(),
+  schema_name,
+  key_name
+FROM
+  pg_catalog.tidewater_foreign_key_columns;
 
-CREATE TABLE information_schema.referential_constraints (
-  constraint_catalog name,
-  constraint_schema name,
-  constraint_name name,
-  unique_constraint_catalog name,
-  unique_constraint_schema name,
-  unique_constraint_name name,
-  match_option varchar,
-  update_rule varchar,
-  delete_rule varchar
-);
+CREATE VIEW information_schema.referential_constraints AS
+SELECT
+  current_database() AS constraint_catalog,
+  schema_name AS constraint_schema,
+  key_name AS constraint_name,
+  current_database() AS unique_constraint_catalog,
+  target_schema AS unique_constraint_schema,
+  target_key AS unique_constraint_name,
+  match_option,
+  update_rule,
+  delete_rule
+FROM
+  pg_catalog.tidewater_foreign_key_columns
+WHERE
+  ordinal = 1;
 
 CREATE TABLE information_schema.routines (
   specific_schema name,

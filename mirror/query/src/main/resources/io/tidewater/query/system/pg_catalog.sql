@@ -34,7 +34,9 @@ CREATE TABLE pg_catalog.pg_class (
   relrewrite oid DEFAULT 0,
   relacl text[],
   reloptions text[],
-  relpartbound text
+  relpartbound text,
+  relfrozenxid oid DEFAULT 0,
+  relminmxid oid DEFAULT 0
 );
 
 CREATE TABLE pg_catalog.pg_attribute (
@@ -62,7 +64,8 @@ CREATE TABLE pg_catalog.pg_attribute (
   attcollation oid,
   attacl text[],
   attoptions text[],
-  attfdwoptions text[]
+  attfdwoptions text[],
+  attmissingval text[]
 );
 
 CREATE TABLE pg_catalog.pg_type (
@@ -173,7 +176,10 @@ CREATE TABLE pg_catalog.pg_database (
   datcollate text DEFAULT 'C',
   datctype text DEFAULT 'C.UTF-8',
   daticulocale text,
-  datacl text[]
+  datacl text[],
+  datfrozenxid oid DEFAULT 0,
+  datminmxid oid DEFAULT 0,
+  datcollversion text
 );
 
 CREATE TABLE pg_catalog.pg_roles (
@@ -240,15 +246,43 @@ CREATE TABLE pg_catalog.pg_shdescription (objoid oid, classoid oid, description 
 
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel name);
 
-CREATE TABLE pg_catalog.pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text);
+CREATE TABLE pg_catalog.pg_extension (
+  oid oid,
+  extname name,
+  extowner oid,
+  extnamespace oid,
+  extrelocatable bool,
+  extversion text,
+  extconfig oid[],
+  extcondition text[]
+);
 
-CREATE TABLE pg_catalog.pg_foreign_server (oid oid, srvname name, srvowner oid, srvfdw oid, srvoptions text[]);
+CREATE TABLE pg_catalog.pg_foreign_server (
+  oid oid,
+  srvname name,
+  srvowner oid,
+  srvfdw oid,
+  srvoptions text[],
+  srvtype text,
+  srvversion text,
+  srvacl text[]
+);
 
 CREATE TABLE pg_catalog.pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
 
-CREATE TABLE pg_catalog.pg_language (oid oid, lanname name);
+CREATE TABLE pg_catalog.pg_language (
+  oid oid,
+  lanname name,
+  lanowner oid,
+  lanispl bool,
+  lanpltrusted bool,
+  lanplcallfoid oid,
+  laninline oid,
+  lanvalidator oid,
+  lanacl text[]
+);
 
 CREATE TABLE pg_catalog.pg_matviews (
   schemaname name,
@@ -271,7 +305,7 @@ CREATE TABLE pg_catalog.pg_opclass (
   opcdefault bool
 );
 
-CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector);
+CREATE TABLE pg_catalog.pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector, partclass oidvector);
 
 CREATE TABLE pg_catalog.pg_policy (
   oid oid,
@@ -321,7 +355,7 @@ CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, p
 
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid);
 
-CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char");
+CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename name, ev_class oid, ev_type "char", ev_enabled "char", is_instead bool);
 
 CREATE TABLE pg_catalog.pg_sequence (
   seqrelid oid,
@@ -379,7 +413,7 @@ SELECT
   n.nspname AS schemaname,
   c.relname AS viewname,
   'tidewater'::name AS viewowner,
-  NULL::text AS definition
+  pg_get_viewdef(c.oid) AS definition
 FROM
   pg_catalog.pg_class c
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
@@ -441,6 +475,29 @@ CREATE TABLE pg_catalog.tidewater_key_columns (
   constraint_definition text,
   index_definition text
 );
+
+-- One row for each column of each foreign key.
+CREATE TABLE pg_catalog.tidewater_foreign_key_columns (
+  schema_name name,
+  table_name name,
+  key_name name,
+  constraint_oid oid,
+  ordinal int4,
+  column_name name,
+  target_schema name,
+  target_table name,
+  target_key name,
+  target_column name,
+  target_ordinal int4,
+  match_option varchar,
+  update_rule varchar,
+  delete_rule varchar,
+  is_deferrable varchar,
+  initially_deferred varchar,
+  constraint_definition text
+);
+
+CREATE TABLE pg_catalog.tidewater_view_queries (oid oid, query text);
 
 CREATE FUNCTION version() RETURNS text LANGUAGE internal;
 
@@ -526,7 +583,19 @@ CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text RETURN (
   SELECT
     max(constraint_definition)
   FROM
-    pg_catalog.tidewater_key_columns
+    (
+      SELECT
+        constraint_oid,
+        constraint_definition
+      FROM
+        pg_catalog.tidewater_key_columns
+      UNION ALL
+      SELECT
+        constraint_oid,
+        constraint_definition
+      FROM
+        pg_catalog.tidewater_foreign_key_columns
+    ) keys
   WHERE
     constraint_oid = $1
 );
@@ -609,20 +678,39 @@ CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2) =
 
 CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2) = 'CONNECT';
 
--- Comments, sequences, triggers and the like are not mirrored.
-CREATE FUNCTION obj_description(oid) RETURNS text RETURN NULL;
+CREATE FUNCTION col_description(oid, int4) RETURNS text RETURN (
+  SELECT
+    max(description)
+  FROM
+    pg_catalog.pg_description
+  WHERE
+    objoid = $1
+    AND objsubid = $2
+);
 
-CREATE FUNCTION obj_description(oid, name) RETURNS text RETURN NULL;
+CREATE FUNCTION obj_description(oid) RETURNS text RETURN col_description($1, 0);
 
+CREATE FUNCTION obj_description(oid, name) RETURNS text RETURN CASE
+  WHEN $2 = 'pg_class' THEN obj_description($1)
+END;
+
+CREATE FUNCTION pg_get_viewdef(regclass) RETURNS text RETURN (
+  SELECT
+    max(query)
+  FROM
+    pg_catalog.tidewater_view_queries
+  WHERE
+    oid = $1::oid
+);
+
+CREATE FUNCTION pg_get_viewdef(regclass, bool) RETURNS text RETURN pg_get_viewdef($1);
+
+-- Sequences, triggers and the like are not mirrored.
 CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
-
-CREATE FUNCTION col_description(oid, int4) RETURNS text RETURN NULL;
 
 CREATE FUNCTION pg_get_serial_sequence(text, text) RETURNS text RETURN NULL;
 
-CREATE FUNCTION pg_get_viewdef(oid) RETURNS text RETURN NULL;
-
-CREATE FUNCTION pg_get_viewdef(oid, bool) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_partition_ancestors(regclass) RETURNS regclass RETURN unnest('{}'::oid[]);
 
 CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN NULL;
 

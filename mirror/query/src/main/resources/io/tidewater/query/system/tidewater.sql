@@ -42,6 +42,8 @@ CREATE TABLE tidewater.nodes (
   problems text[]
 );
 
+CREATE TABLE tidewater.views (schema text, name text, id int4, restriction text, problem text);
+
 CREATE TABLE tidewater.tables (
   schema text,
   name text,
@@ -51,7 +53,8 @@ CREATE TABLE tidewater.tables (
   target_bytes int8,
   pending_rows int8,
   oldest_position int8,
-  restriction text
+  restriction text,
+  first_id int4
 );
 
 CREATE TABLE tidewater.indexes (

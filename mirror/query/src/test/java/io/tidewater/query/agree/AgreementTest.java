@@ -9,8 +9,10 @@ import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ class AgreementTest {
     private final SeededEnvironment environment = new SeededEnvironment(1);
     private final MemoryStore store = new MemoryStore();
     private final Map<String, Node> reachable = new HashMap<>();
+    private final Set<Member> hanging = new HashSet<>();
     private long head;
     private int calls;
     private Runnable afterCreate = () -> {};
@@ -128,6 +131,22 @@ class AgreementTest {
         assertThat(nodes).allMatch(node -> node.tail.mark() == 3);
     }
 
+    @Test
+    void aNodeWhoseOwnCallsHangDoesNotRemoveThoseThatStillCallIt() {
+        List<Node> nodes = List.of(settled("a"), settled("b"), settled("c"));
+        nodes.forEach(node -> node.run(2));
+        Node slow = nodes.getFirst();
+        hanging.add(slow.agreement.self());
+
+        for (int i = 0; i < 100; i++) {
+            nodes.forEach(node -> node.run(1));
+        }
+        assertThat(slow.agreement.membership().settled()).hasSize(3);
+
+        slow.run(10);
+        assertThat(slow.agreement.membership().settled()).containsExactly(slow.agreement.self());
+    }
+
     private Node settled(String name) {
         Node node = node(name, true);
         node.run(10);
@@ -140,6 +159,9 @@ class AgreementTest {
 
     private CompletableFuture<Note> call(Member to, Note request) {
         calls++;
+        if (hanging.contains(request.from())) {
+            return new CompletableFuture<>();
+        }
         return CompletableFuture.completedFuture(
                 requireNonNull(reachable.get(to.host())).agreement.answer(request));
     }

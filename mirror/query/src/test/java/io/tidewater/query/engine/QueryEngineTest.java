@@ -3,6 +3,8 @@ package io.tidewater.query.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.Environment;
+import io.tidewater.base.Metrics;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.query.duckdb.DuckQuery;
 import io.tidewater.scan.Batch;
@@ -35,22 +37,25 @@ class QueryEngineTest {
     @TempDir
     Path dir;
 
+    private final Metrics metrics = new Metrics(Environment.SYSTEM);
     private QueryEngine engine;
 
     @BeforeEach
     void start() {
-        engine = new QueryEngine(new EngineLimits(
-                2,
-                Duration.ofMillis(100),
-                1,
-                Duration.ofMillis(200),
-                1,
-                1,
-                200 << 20,
-                dir.resolve("spill"),
-                SPILL_BYTES,
-                1 << 30,
-                0));
+        engine = new QueryEngine(
+                new EngineLimits(
+                        2,
+                        Duration.ofMillis(100),
+                        1,
+                        Duration.ofMillis(200),
+                        1,
+                        1,
+                        200 << 20,
+                        dir.resolve("spill"),
+                        SPILL_BYTES,
+                        1 << 30,
+                        0),
+                metrics);
     }
 
     @AfterEach
@@ -72,13 +77,13 @@ class QueryEngineTest {
     @Test
     void aQueryThatOutgrowsTheQuickLaneGivesEachRowOnce() {
         assertThat(sum("SELECT * FROM range(10)")).isEqualTo(45);
-        assertThat(engine.gauges()).containsEntry("heavy_queries_total", 0L);
+        assertThat(metrics.gauges()).containsEntry("heavy_queries_total", 0L);
 
         assertThat(sum("SELECT * FROM range(1000000)")).as("too many rows").isEqualTo(499_999_500_000L);
         assertThat(sum("SELECT count(DISTINCT range) FROM range(4000000)"))
                 .as("too much memory")
                 .isEqualTo(4_000_000);
-        assertThat(engine.gauges()).containsEntry("heavy_queries_total", 2L);
+        assertThat(metrics.gauges()).containsEntry("heavy_queries_total", 2L);
     }
 
     @Test
@@ -107,7 +112,7 @@ class QueryEngineTest {
             thread.join();
         }
         assertThat(sum("SELECT * FROM range(5)")).isEqualTo(10);
-        assertThat(engine.gauges()).containsEntry("queries_running", 0);
+        assertThat(metrics.gauges()).containsEntry("queries_running", 0L);
     }
 
     @Test
@@ -127,8 +132,8 @@ class QueryEngineTest {
     @Test
     void cancellingStopsAQueryThatReadsNoTable() {
         Cancellation onceHeavy = () -> {
-            if (engine.gauges().get("heavy_queries_total").intValue() > 0
-                    && engine.gauges().get("queries_running").intValue() > 0) {
+            if (metrics.gauges().get("heavy_queries_total").intValue() > 0
+                    && metrics.gauges().get("queries_running").intValue() > 0) {
                 throw new IllegalStateException("cancelled");
             }
         };
@@ -160,18 +165,20 @@ class QueryEngineTest {
     @Test
     void theGuardSparesOlderAndYoungerQueriesBesideTheOneThatHoldsTheMemory() throws InterruptedException {
         engine.close();
-        engine = new QueryEngine(new EngineLimits(
-                4,
-                Duration.ofMillis(20),
-                3,
-                Duration.ofHours(1),
-                3,
-                0,
-                200 << 20,
-                dir.resolve("spill"),
-                SPILL_BYTES,
-                1 << 30,
-                0));
+        engine = new QueryEngine(
+                new EngineLimits(
+                        4,
+                        Duration.ofMillis(20),
+                        3,
+                        Duration.ofHours(1),
+                        3,
+                        0,
+                        200 << 20,
+                        dir.resolve("spill"),
+                        SPILL_BYTES,
+                        1 << 30,
+                        0),
+                metrics);
         var over = new AtomicBoolean();
         Cancellation untilOver = () -> {
             if (over.get()) {
@@ -183,7 +190,7 @@ class QueryEngineTest {
         for (String sql : List.of(endless, "SELECT quantile_disc(range, 0.5) FROM range(1000000000)", endless)) {
             queries.add(CompletableFuture.supplyAsync(
                     () -> sum(sql, untilOver), task -> Thread.ofPlatform().start(task)));
-            while (engine.gauges().get("heavy_queries_total").intValue() < queries.size()) {
+            while (metrics.gauges().get("heavy_queries_total").intValue() < queries.size()) {
                 Thread.sleep(5);
             }
         }
@@ -193,6 +200,23 @@ class QueryEngineTest {
         over.set(true);
         assertThatThrownBy(queries.get(0)::join).hasRootCauseMessage("cancelled");
         assertThatThrownBy(queries.get(2)::join).hasRootCauseMessage("cancelled");
+    }
+
+    @Test
+    void stringsThatRunAwayWithinAChunkSpareAnOpenResult() {
+        var open = new Job(
+                new Job.Call(new DuckQuery("SELECT * FROM range(3000000)", List.of()), List.of()), List::of, null);
+        try (Answer answer = engine.run(open, new RunningQuery("ben", Cancellation.NONE))) {
+            assertThatThrownBy(() ->
+                            sum("SELECT max(length(repeat('sixteen letters.', 1000000 + range))) FROM range(2000)"))
+                    .hasMessageContaining("more memory and disk");
+
+            long rows = 0;
+            for (Batch batch = answer.next(); batch != null; batch = answer.next()) {
+                rows += batch.size();
+            }
+            assertThat(rows).isEqualTo(3_000_000);
+        }
     }
 
     private long spilledBytes() {

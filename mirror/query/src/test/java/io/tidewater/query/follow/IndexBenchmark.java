@@ -8,6 +8,7 @@ import io.tidewater.apply.ApplyNode;
 import io.tidewater.apply.ApplyOptions;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Metrics;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.Words;
@@ -31,6 +32,7 @@ import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.S3Delays;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -86,7 +88,7 @@ final class IndexBenchmark {
         Duration brief = Duration.ofSeconds(20);
         var options =
                 new ApplyOptions("test", mirror.id, Duration.ofSeconds(10), brief, brief, Limits.forHeap(8L << 30, 8));
-        try (var _ = ApplyNode.start(REAL, slow, options);
+        try (var _ = ApplyNode.start(REAL, slow, options, new Metrics(REAL));
                 var node = new MirrorFollower(REAL, slow, mirror.id, FollowerOptions.inMemory(1 << 30, brief))
                         .startThreads()) {
             long start = REAL.nanoTime();
@@ -161,8 +163,8 @@ final class IndexBenchmark {
     private record NodeTotals(double requests, double bytes) {
         static NodeTotals of(MirrorFollower node) {
             return new NodeTotals(
-                    node.report().gauge("fetches_total").orElseThrow(),
-                    node.report().gauge("fetched_bytes_total").orElseThrow());
+                    Measured.gauge(node::register, "fetches_total").orElseThrow(),
+                    Measured.gauge(node::register, "fetched_bytes_total").orElseThrow());
         }
     }
 

@@ -36,6 +36,7 @@ import io.tidewater.table.state.Change;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -337,7 +338,8 @@ class MirrorFollowerTest {
 
         assertFails(Reason.UNAVAILABLE, () -> small.begin(Database.LIVE, ReadOptions.DEFAULT));
         assertThat(small.report().problems()).singleElement().asString().contains("Start an apply node");
-        assertThat(small.report().gauges().get(Gauges.CAPTURED_POSITION).longValue())
+        assertThat((long) Measured.gauge(small::register, Gauges.CAPTURED_POSITION)
+                        .orElseThrow())
                 .isLessThan(100);
         assertThat(small.begin(Database.APPLIED, ReadOptions.DEFAULT).confirm()).isTrue();
 
@@ -429,7 +431,8 @@ class MirrorFollowerTest {
         }
 
         assertThat(Scans.rows(Scans.read(onDisk, Database.LIVE), ALL)).isEqualTo(rows);
-        assertThat(onDisk.report().gauge("memory_cache_bytes").orElseThrow()).isLessThanOrEqualTo(100_000);
+        assertThat(Measured.gauge(onDisk::register, "memory_cache_bytes").orElseThrow())
+                .isLessThanOrEqualTo(100_000);
     }
 
     @Test
@@ -448,11 +451,12 @@ class MirrorFollowerTest {
                 Scans.read(cold, Database.LIVE), ScanRequest.of(TABLE, List.of(AMOUNT), Filter.equal(KEY, number(5))));
         environment.sleep(Duration.ofSeconds(4));
         cold.step();
-        double fetches = cold.report().gauge("fetches_total").orElseThrow();
+        double fetches = Measured.gauge(cold::register, "fetches_total").orElseThrow();
 
         assertThat(Scans.rows(Scans.read(cold, Database.LIVE), ALL)).hasSizeGreaterThan(199_000);
 
-        assertThat(cold.report().gauge("fetches_total").orElseThrow()).isEqualTo(fetches);
+        assertThat(Measured.gauge(cold::register, "fetches_total").orElseThrow())
+                .isEqualTo(fetches);
     }
 
     @Test
@@ -533,11 +537,12 @@ class MirrorFollowerTest {
         written.storeDeletes(written.state().table(TABLE));
         publish("update", 150, 250, 1);
         node.step();
-        double loads = node.report().gauge("memory_cache_loads_total").orElseThrow();
+        double loads =
+                Measured.gauge(node::register, "memory_cache_loads_total").orElseThrow();
         store.follow((_, key) -> key.startsWith("files/") ? Fault.REFUSED : Fault.NONE);
 
         assertThat(Scans.rows(Scans.read(node, Database.LIVE), habit)).hasSize(1001);
-        assertThat(node.report().gauge("memory_cache_loads_total")).hasValue(loads);
+        assertThat(Measured.gauge(node::register, "memory_cache_loads_total")).hasValue(loads);
     }
 
     @Test

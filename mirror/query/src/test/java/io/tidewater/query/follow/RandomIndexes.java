@@ -29,7 +29,9 @@ final class RandomIndexes {
         this.random = random;
         this.mirror = mirror;
         bench = new Workbench(
-                environment, mirror.store, new Limits(1, 500L * rows, 1000, 4000 + 20 * rows, 100, 4, 1 << 20, 1, 4));
+                environment,
+                mirror.store,
+                new Limits(1, 500L * rows, 1000, 4000 + 20 * rows, 100, 4, 1 << 20, 1, 4, 512));
         vectors = new DeleteVectors(environment, mirror.store, 1 << 20);
     }
 

@@ -155,6 +155,8 @@ public final class ShopHistory {
     public ShopHistory(Random random, int size) {
         this.random = random;
         this.size = size;
+        // So that all but the newest files count as history.
+        written.commitMicros = Duration.ofMinutes(10).toNanos() / 1000;
         Supplier<Object> word = () -> WORDS.get(random.nextInt(WORDS.size()));
         // Times crowd near the present, and often tie.
         Supplier<Object> time = () -> 60_000_000L * (minute - random.nextInt(1 + random.nextInt(200)));
@@ -205,12 +207,16 @@ public final class ShopHistory {
     }
 
     public MirrorFollower follower() {
+        return follower(64 << 20);
+    }
+
+    public MirrorFollower follower(long memoryBytes) {
         var follower = new MirrorFollower(
                 Environment.SYSTEM,
                 written.store,
                 written.id,
                 new FollowerOptions(
-                        64 << 20,
+                        memoryBytes,
                         64 << 20,
                         Long.MAX_VALUE,
                         null,
@@ -251,6 +257,21 @@ public final class ShopHistory {
             }
         }
         written.publish(random.nextInt(3));
+        letApplyStep();
+    }
+
+    /** The same with no DDL and no truncation, and with the batch served at once. */
+    public void advanceRows() {
+        commit(1 + random.nextInt(size));
+        written.publish(0);
+        letApplyStep();
+    }
+
+    public void truncateOrders() {
+        truncate(tables.get(2));
+    }
+
+    private void letApplyStep() {
         List<TableState> targets = List.copyOf(written.state().tables().values());
         switch (random.nextInt(8)) {
             case 0, 1, 2 -> written.compact();

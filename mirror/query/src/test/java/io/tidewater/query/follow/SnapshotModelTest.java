@@ -31,10 +31,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -151,6 +153,7 @@ class SnapshotModelTest {
                 case 3, 4 -> written.apply();
                 case 5 -> targets.stream().findAny().ifPresent(written::storeDeletes);
                 case 6 -> targets.stream().findAny().ifPresent(written::rewrite);
+                case 7, 8 -> targets.forEach(table -> written.page(table, 1 + random.nextInt(4)));
                 default -> environment.sleep(Duration.ofMillis(random.nextInt(3000)));
             }
         }
@@ -220,9 +223,31 @@ class SnapshotModelTest {
                 assertSame(Scans.rows(scan), source.passing(filter), output, request);
                 scan.counts().index().ifPresent(index -> indexKindsUsed.add(index.substring(0, index.indexOf(' '))));
             }
+            checkLookups(snapshot, source);
             checkSplits(snapshot, source);
             checkTopN(snapshot, source);
             checkSemiJoin(snapshot, source);
+        }
+
+        /** By keys that have had changes, so that many are replaced or gone. Each lookup adds a segment's Bloom filter. */
+        private void checkLookups(Snapshot snapshot, Source source) {
+            Column first = source.table.keyColumns().getFirst();
+            List<Value> keys = written
+                    .model
+                    .changes(source.table.id(), 0, snapshot.position().value())
+                    .stream()
+                    .map(change -> change.value(first))
+                    .filter(Objects::nonNull)
+                    .toList();
+            for (int i = 0; i < 3 && !keys.isEmpty(); i++) {
+                List<Value> asked = Stream.generate(() -> tables.pick(keys))
+                        .limit(1 + random.nextInt(4))
+                        .toList();
+                Filter filter = Filter.and(
+                        new Filter.In(first.id(), asked), i % 3 == 2 ? tables.filter(source.columns, 0) : Filter.TRUE);
+                ScanRequest request = source.request(filter, null, List.of());
+                assertSame(Scans.rows(snapshot, request), source.passing(filter), source.columns, request);
+            }
         }
 
         /** Each share goes as bytes to a runner that has seen other positions, as another process would. */

@@ -31,6 +31,8 @@ import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Checkpoint;
 import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
@@ -62,6 +64,9 @@ final class WrittenMirror {
     final Model model = new Model();
     final Chain metalogChain;
     Duration sourceClockError = Duration.ZERO;
+
+    /** How far apart commits are for the age of target files. */
+    long commitMicros;
 
     private final Environment environment;
     private final ChainWriter metalog;
@@ -232,6 +237,19 @@ final class WrittenMirror {
         commit(changes);
     }
 
+    /** Moves up to so many of the feed's oldest steps into a page. */
+    void page(TableState table, int steps) {
+        List<Feed.Item> items =
+                table.feed().items().values().stream().limit(steps).toList();
+        if (!items.isEmpty()) {
+            String key = "tables/page-" + state.version().value();
+            commit(List.of(new Change.FeedPaged(table.id(), FeedPage.write(items, bytes -> {
+                var _ = store.create(key, bytes);
+                return new Extent(key, 0, bytes.length);
+            }))));
+        }
+    }
+
     void commit(List<Change> changes) {
         VersionEntry entry = VersionEntry.after(state, "test", 0, Checkpoint.NONE, changes);
         state = state.next(new Epoch(1), entry);
@@ -239,7 +257,7 @@ final class WrittenMirror {
     }
 
     private Lineage lineage() {
-        return new Lineage(0, Segment.Kind.REWRITES, Position.ZERO, new Position(served()), 0, 0);
+        return new Lineage(0, Segment.Kind.REWRITES, Position.ZERO, new Position(served()), 0, served() * commitMicros);
     }
 
     private Mask stored(Deletes.Stored stored) {

@@ -7,6 +7,7 @@ import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.MirrorFollower;
 import io.tidewater.query.follow.ShopHistory;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,9 +55,10 @@ class MaintainedDifferentialTest {
         List<RandomPanel> panels = Stream.generate(() -> new RandomPanel(random, history))
                 .limit(PANELS)
                 .toList();
+        Policy policy = seed % 2 == 0 ? ShapedNode.eager(ShapedNode.PIECEMEAL) : ShapedNode.EAGER;
         var skipped = new AtomicLong();
-        try (MirrorFollower mirror = history.follower();
-                var node = new ShapedNode(dir, mirror, ShapedNode.EAGER, new SkippingClock(skipped));
+        try (MirrorFollower mirror = history.follower(seed % 3 == 1 ? 1 << 10 : 64 << 20);
+                var node = new ShapedNode(dir, mirror, new MemoryStore(), policy, new SkippingClock(skipped));
                 var live = new Pair(node, history, Database.LIVE);
                 var applied = new Pair(node, history, Database.APPLIED)) {
             for (int round = 0; round < ROUNDS; round++) {

@@ -19,6 +19,7 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.MemoryStore;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -42,6 +43,7 @@ class MaintainedQueriesTest {
 
     private final ShopHistory history = new ShopHistory(new Random(1), 200);
     private final MirrorFollower follower = history.follower();
+    private final MemoryStore checkpoints = new MemoryStore();
     private final AtomicLong skipped = new AtomicLong();
 
     @TempDir
@@ -51,7 +53,7 @@ class MaintainedQueriesTest {
     private Connection live;
 
     private void start(Mirror mirror, Policy policy) throws SQLException {
-        node = new ShapedNode(dir, mirror, policy, new SkippingClock(skipped));
+        node = new ShapedNode(dir, mirror, checkpoints, policy, new SkippingClock(skipped));
         live = node.connect("live");
     }
 
@@ -68,7 +70,7 @@ class MaintainedQueriesTest {
 
         assertThat(explained("SELECT * FROM orders")).contains("neither aggregates nor");
         assertThat(explained("SELECT sum(qty::float8) FROM orders")).startsWith("Maintained: no");
-        assertThat(explained("SELECT count(DISTINCT status) FROM orders")).contains("DISTINCT");
+        assertThat(explained("SELECT sum(DISTINCT qty) FROM orders")).contains("DISTINCT");
         assertThat(explained("SELECT count(*) FROM orders o JOIN lines l USING (at)"))
                 .contains("whole primary key");
         assertThat(explained("SELECT count(*) FROM orders FULL JOIN accounts USING (id)"))
@@ -83,6 +85,8 @@ class MaintainedQueriesTest {
         assertThat(explained("SELECT 100 / qty FROM orders ORDER BY id LIMIT 1"))
                 .contains("could fail");
         assertThat(explained("SELECT id FROM orders ORDER BY id LIMIT 5000")).contains("over 2000 rows");
+        assertThat(explained("SELECT (SELECT count(*) FROM orders), (SELECT max(n) FROM lines)"))
+                .containsPattern("in parts: not now.*; not now");
         assertThat(explained("SELECT count(*) FROM orders")).contains("not now", "not yet run");
     }
 
@@ -107,6 +111,53 @@ class MaintainedQueriesTest {
         runUntilHit(sql);
 
         assertThat(outcome(live, sql, List.of(3))).isEqualTo(scanned).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void onlyRunsThatTakeARowWhichCannotBeKeptAreScanned() throws SQLException {
+        start(follower, EAGER);
+        // With account 3 these have few decimals and no minus zero. With account 1 they do.
+        for (String total : List.of(
+                "sum(trim_scale(qty / (4.0 - account)))", "count(DISTINCT (account - 2) * (qty % 2)::float8)")) {
+            String sql = "SELECT %s FROM orders WHERE account = ?::int".formatted(total);
+            List<String> scanned = outcome(live, sql, List.of(1));
+            runUntilHit(sql);
+            long hits = node.hits();
+            assertThat(outcome(live, sql, List.of(1))).isEqualTo(scanned);
+            assertThat(node.hits()).isEqualTo(hits);
+        }
+    }
+
+    @Test
+    void aKeyThatCannotBeComputedForSomeRowGivesItsError() throws SQLException {
+        start(follower, EAGER);
+        String sql = "SELECT count(*) FROM orders WHERE 12 / (account - 1) = ?::int";
+        Eventually.until("it is maintained", () -> {
+            assertThat(outcome(live, sql, List.of(3))).containsExactly("ERROR 22012");
+            return node.shapes.reports().stream()
+                    .anyMatch(shape -> shape.state().equals("maintained"));
+        });
+        assertThat(outcome(live, sql, List.of(3))).containsExactly("ERROR 22012");
+    }
+
+    @Test
+    void aWindowOfWholeHoursKeepsTotalsAndAFinerOneGetsItsOwnShape() throws SQLException {
+        start(follower, EAGER);
+        String sql = "SELECT count(*) FROM lines WHERE at >= ?::timestamptz";
+        for (String since : List.of("1970-01-01 14:00Z", "1970-01-01 16:20:01Z")) {
+            List<String> scanned = outcome(live, sql + " AND true", List.of(since));
+            long before = node.hits();
+            Eventually.until("it is answered from a shape", () -> {
+                assertThat(outcome(live, sql, List.of(since))).isEqualTo(scanned);
+                return node.hits() > before;
+            });
+        }
+        List<KeptShape.Report> shapes =
+                node.shapes.reports().stream().filter(shape -> shape.hits() > 0).toList();
+        assertThat(shapes).hasSize(2);
+        assertThat(shapes.getFirst().bytes())
+                .as("with far more rows")
+                .isLessThan(shapes.getLast().bytes());
     }
 
     @Test
@@ -235,15 +286,13 @@ class MaintainedQueriesTest {
     private static Snapshot faulty(Snapshot snapshot, UnaryOperator<ScanRequest> fault) {
         return Reflection.newProxy(
                 Snapshot.class,
-                (_, method, arguments) -> method.getName().equals("scan")
-                        ? snapshot.scan(
-                                List.of(fault.apply((ScanRequest) ((List<?>) arguments[0]).getFirst())),
-                                Cancellation.NONE)
+                (_, method, arguments) -> method.getName().equals("plan")
+                        ? snapshot.plan(fault.apply((ScanRequest) arguments[0]))
                         : method.invoke(snapshot, arguments));
     }
 
     private static Policy policy(long memoryBytes, double cores, Duration credit) {
-        return new Policy(memoryBytes, cores, 1, Duration.ZERO, Duration.ZERO, credit, Duration.ZERO);
+        return new Policy(memoryBytes, cores, 1, Duration.ZERO, Duration.ZERO, credit, Duration.ZERO, EAGER.builds());
     }
 
     private void runUntilHit(String sql) {

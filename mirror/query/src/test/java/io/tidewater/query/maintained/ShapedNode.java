@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.pgwire.server.PgServer;
 import io.tidewater.pgwire.server.ServerOptions;
 import io.tidewater.query.engine.EngineLimits;
@@ -25,21 +26,28 @@ import java.sql.Types;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.postgresql.PGStatement;
 
 /** A query node that maintains whatever it can at once, and checks as many answers as it has time for. */
 final class ShapedNode implements AutoCloseable {
-    static final Policy EAGER =
-            new Policy(1L << 30, 1000, 1, Duration.ZERO, Duration.ZERO, Duration.ofDays(1), Duration.ZERO);
+    /** Every build is long, takes as many rounds as it can, and is stored all the time. */
+    static final Policy.Builds PIECEMEAL = new Policy.Builds(0, 1, 1, Duration.ZERO, Duration.ofMillis(200), 200);
+
+    static final Policy EAGER = eager(Policy.Builds.USUAL);
 
     final MaintainedQueries shapes;
     private final QueryEngine engine;
     private final PgServer server;
 
-    ShapedNode(Path dir, Mirror mirror, Policy policy, Environment clock) {
+    static Policy eager(Policy.Builds builds) {
+        return new Policy(1L << 30, 1000, 1, Duration.ZERO, Duration.ZERO, Duration.ofDays(1), Duration.ZERO, builds);
+    }
+
+    ShapedNode(Path dir, Mirror mirror, ObjectStore checkpoints, Policy policy, Environment clock) {
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
         var context = new NodeContext(ClusterConfig.generate(List.of(self), Map.of()), self, false, Environment.SYSTEM);
-        engine = new QueryEngine(EngineLimits.of(context));
-        shapes = new MaintainedQueries(mirror, clock, policy);
+        engine = new QueryEngine(EngineLimits.of(context), context.metrics());
+        shapes = new MaintainedQueries(mirror, checkpoints, clock, policy);
         server = PgServer.start(
                 ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()),
                 new QueryBackend(
@@ -47,7 +55,12 @@ final class ShapedNode implements AutoCloseable {
                         mirror,
                         engine,
                         shapes,
-                        new Users("owner", new AccessStore(new MemoryStore(), Environment.SYSTEM)),
+                        new Users(
+                                "owner",
+                                new AccessStore(new MemoryStore(), Environment.SYSTEM),
+                                mirror,
+                                Environment.SYSTEM,
+                                Duration.ofMinutes(1)),
                         () -> ClusterStatus.of(List.of())));
     }
 
@@ -63,6 +76,9 @@ final class ShapedNode implements AutoCloseable {
     /** The rows, or the SQLSTATE of the error. */
     static List<String> outcome(Connection connection, String sql, List<?> parameters) {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            // Otherwise the driver prints a float in one of two ways, by how often it has run the statement since any
+            // DDL.
+            statement.unwrap(PGStatement.class).setPrepareThreshold(0);
             for (int i = 0; i < parameters.size(); i++) {
                 Object value = parameters.get(i);
                 statement.setObject(i + 1, value == null ? null : value.toString(), Types.OTHER);

@@ -36,7 +36,7 @@ final class ScriptedMirror implements Mirror {
     volatile boolean cutOff;
     volatile List<String> problems = List.of();
 
-    private volatile State state = new State(0, List.of(), Map.of());
+    private volatile State state = new State(0, List.of(), Map.of(), Attributes.NONE);
 
     /** Commits a table's new schema and rows at the next position. */
     synchronized void commit(TableSchema table, RowBlock rows) {
@@ -44,7 +44,12 @@ final class ScriptedMirror implements Mirror {
         contents.put(table.id(), new Contents(table, rows));
         List<TableSchema> tables =
                 contents.values().stream().map(Contents::schema).toList();
-        state = new State(state.position + 1, tables.equals(state.tables) ? state.tables : tables, contents);
+        state = new State(
+                state.position + 1, tables.equals(state.tables) ? state.tables : tables, contents, state.database);
+    }
+
+    synchronized void describe(Attributes database) {
+        state = new State(state.position + 1, state.tables, state.contents, database);
     }
 
     long position() {
@@ -82,7 +87,7 @@ final class ScriptedMirror implements Mirror {
 
     @Override
     public NodeReport report() {
-        return new NodeReport(true, false, problems, Map.of());
+        return new NodeReport(!cutOff, false, problems, Map.of());
     }
 
     private record Contents(TableSchema schema, RowBlock rows) {}
@@ -91,8 +96,10 @@ final class ScriptedMirror implements Mirror {
         private final long position;
         private final List<TableSchema> tables;
         private final Map<Integer, Contents> contents;
+        private final Attributes database;
 
-        State(long position, List<TableSchema> tables, Map<Integer, Contents> contents) {
+        State(long position, List<TableSchema> tables, Map<Integer, Contents> contents, Attributes database) {
+            this.database = database;
             this.position = position;
             this.tables = tables;
             this.contents = contents;
@@ -115,7 +122,7 @@ final class ScriptedMirror implements Mirror {
 
         @Override
         public Attributes database() {
-            return Attributes.NONE;
+            return database;
         }
 
         @Override

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Selection;
 import io.tidewater.table.access.User;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -17,9 +19,11 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,8 @@ class SharingTest {
     /** It differs from session to session, so that none waits for the answer of another. */
     private static final String RUNAWAY =
             "SELECT max(a.n + b.n + c.n), pg_backend_pid() FROM numbers a, numbers b, numbers c";
+
+    private static final Grants ALL_TABLES = new Grants(Selection.ALL, Selection.NONE);
 
     private TestServer server;
     private Connection owner;
@@ -90,7 +96,7 @@ class SharingTest {
 
     @Test
     void oneUsersRunawaysLeaveAnotherUserAPlaceInEveryLane() throws Exception {
-        addUser("ana", new Grants(true, Set.of()));
+        addUser("ana", ALL_TABLES);
         List<CompletableFuture<String>> runaways = new ArrayList<>();
         for (int i = 0; i < 2; i++) {
             runaways.add(runAway(server.connect("live", "ana", "ana's password")));
@@ -188,7 +194,7 @@ class SharingTest {
                 .containsExactly("16777217");
         Eventually.until(
                 "the memory is given back",
-                () -> server.engine.gauges().get("engine_memory_bytes").longValue() < 64 << 20);
+                () -> server.metrics.gauges().get("engine_memory_bytes").longValue() < 64 << 20);
     }
 
     /** Each of these once ended the process, since they pass the quick lane's memory while Java fills a chunk. */
@@ -204,7 +210,7 @@ class SharingTest {
     @Test
     void aUserSeesOnlyGrantedTablesAndOnlyWhileGranted() throws SQLException {
         server.mirror.commit(TestServer.numbers(2, "secrets"), RowBlock.of(LongVector.of(42)));
-        User ana = addUser("ana", new Grants(false, Set.of(1)));
+        User ana = addUser("ana", new Grants(Selection.ofTables(Set.of(1)), Selection.NONE));
         assertThat(rows(owner, "SELECT * FROM secrets")).containsExactly("42");
 
         assertThatThrownBy(() -> server.connect("live", "ana", "owner")).hasMessageContaining("password");
@@ -212,6 +218,7 @@ class SharingTest {
             assertThat(rows(connection, "SELECT count(*) FROM numbers")).containsExactly("100000");
             for (String sql : List.of(
                     "SELECT * FROM secrets",
+                    "SELECT * FROM \"numbers$changes\"",
                     "SELECT * FROM \"secrets$changes\"",
                     "SELECT (SELECT max(n) FROM secrets)",
                     "EXPLAIN SELECT * FROM secrets",
@@ -221,11 +228,12 @@ class SharingTest {
             assertThat(rows(connection, "SELECT name FROM tidewater.tables")).containsExactly("numbers");
             assertThat(rows(connection, "SELECT tablename FROM pg_tables")).containsExactly("numbers");
 
-            server.access.update(list -> list.with(ana.withGrants(new Grants(false, Set.of(2)))));
+            server.access.update(
+                    list -> list.with(ana.withGrants(new Grants(Selection.ofTables(Set.of(2)), Selection.NONE))));
             assertThat(rows(connection, "SELECT * FROM secrets")).containsExactly("42");
             assertThat(failure(connection, "SELECT count(*) FROM numbers")).isEqualTo("42501");
 
-            addUser("ana", new Grants(true, Set.of()));
+            addUser("ana", ALL_TABLES);
             server.users.refresh();
             assertThat(failure(connection, "SELECT 1"))
                     .as("a new user of the same name")
@@ -235,7 +243,7 @@ class SharingTest {
 
     @Test
     void aUserNeitherSeesNorStopsTheQueriesOfOthers() throws SQLException {
-        addUser("ana", new Grants(true, Set.of()));
+        addUser("ana", ALL_TABLES);
         int ownersSession =
                 Integer.parseInt(rows(owner, "SELECT pg_backend_pid()").getFirst());
 
@@ -248,7 +256,7 @@ class SharingTest {
 
     @Test
     void onlyTheOwnerReadsWhatAProblemIs() throws SQLException {
-        addUser("ana", new Grants(true, Set.of()));
+        addUser("ana", ALL_TABLES);
         server.mirror.problems = List.of("salaries has the value 12");
 
         try (Connection ana = server.connect("live", "ana", "ana's password")) {
@@ -278,13 +286,60 @@ class SharingTest {
         return user;
     }
 
+    @Test
+    void aNodeThatCannotConfirmGrantsServesOnlyTheOwner() throws SQLException {
+        String count = "SELECT count(*) FROM numbers";
+        User ana = addUser("ana", ALL_TABLES);
+        try (Connection session = server.connect("live", "ana", "ana's password")) {
+            rows(session, "SET tidewater.read_when_cut_off = on");
+            rows(owner, "SET tidewater.read_when_cut_off = on");
+            server.mirror.cutOff = true;
+            server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);
+            new AccessStore(server.store, Environment.SYSTEM).update(list -> list.with(ana.withGrants(Grants.NONE)));
+
+            server.accessClock.sleep(Duration.ofSeconds(59));
+            server.users.refresh();
+            assertThat(rows(session, count)).containsExactly("100000");
+
+            server.accessClock.sleep(Duration.ofSeconds(1));
+            assertThat(failure(session, count)).isEqualTo("57P03");
+            assertThatThrownBy(() -> server.connect("live", "ana", "ana's password"))
+                    .hasMessageContaining("cannot confirm your grants");
+            assertThat(rows(owner, count)).containsExactly("100000");
+
+            server.wayToStore.follow((_, _) -> FaultyStore.Fault.NONE);
+            assertThat(failure(session, count)).isEqualTo("42501");
+            assertThat(rows(session, "SELECT 1")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void grantsOutlastAnOutageOfTheWholeStoreUntilTheLogMoves() throws SQLException {
+        String count = "SELECT count(*) FROM numbers";
+        addUser("ana", ALL_TABLES);
+        try (Connection session = server.connect("live", "ana", "ana's password")) {
+            server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);
+            for (int look = 0; look < 60; look++) {
+                server.accessClock.sleep(Duration.ofSeconds(10));
+                server.users.refresh();
+                assertThat(rows(session, count)).containsExactly("100000");
+            }
+            for (int look = 0; look < 6; look++) {
+                server.commitNumbers(1);
+                server.accessClock.sleep(Duration.ofSeconds(10));
+                server.users.refresh();
+            }
+            assertThat(failure(session, count)).isEqualTo("57P03");
+        }
+    }
+
     private static CompletableFuture<String> runAway(Connection connection) {
         return CompletableFuture.supplyAsync(() -> failure(connection, RUNAWAY), Environment.SYSTEM.io());
     }
 
     private void awaitLanes(String... lanes) throws Exception {
         String sql = "SELECT lane FROM tidewater.queries WHERE pid <> pg_backend_pid() ORDER BY 1";
-        while (server.engine.gauges().get("heavy_queries_total").intValue() < lanes.length
+        while (server.metrics.gauges().get("heavy_queries_total").intValue() < lanes.length
                 || !rows(owner, sql).equals(List.of(lanes))) {
             Thread.sleep(20);
         }

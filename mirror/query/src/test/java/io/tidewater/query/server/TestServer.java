@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
@@ -20,13 +21,16 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.ResultRows;
+import io.tidewater.testkit.SeededEnvironment;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -38,23 +42,30 @@ final class TestServer implements AutoCloseable {
     private static final String PASSWORD = "owner";
 
     final ScriptedMirror mirror = new ScriptedMirror();
-    final AccessStore access = new AccessStore(new MemoryStore(), Environment.SYSTEM);
-    final Users users = new Users(PASSWORD, access);
+    final MemoryStore store = new MemoryStore();
+    final FaultyStore wayToStore = new FaultyStore(store);
+    final AccessStore access = new AccessStore(wayToStore, Environment.SYSTEM);
+    /** Stands still unless a test sleeps on it. */
+    final SeededEnvironment accessClock = new SeededEnvironment(1);
+
+    final Users users = new Users(PASSWORD, access, mirror, accessClock, Duration.ofMinutes(1));
     final QueryEngine engine;
+    final Metrics metrics;
 
     private final PgServer server;
 
     TestServer(Path dir, Map<String, String> settings) {
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
         var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, Environment.SYSTEM);
-        engine = new QueryEngine(EngineLimits.of(context));
+        metrics = context.metrics();
+        engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         server = PgServer.start(
                 ServerOptions.on(self.host(), 0).withThreads(QueryBackend.sessionThreads()),
                 new QueryBackend(
                         context,
                         mirror,
                         engine,
-                        new MaintainedQueries(mirror, Environment.SYSTEM, Policy.of(context)),
+                        new MaintainedQueries(mirror, new MemoryStore(), Environment.SYSTEM, Policy.of(context)),
                         users,
                         () -> ClusterStatus.of(List.of(ClusterStatus.NodeStatus.of(self, mirror.report())))));
     }

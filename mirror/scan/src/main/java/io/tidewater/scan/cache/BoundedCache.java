@@ -18,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * frequency filter would turn away the newest files, which are the hottest.
  *
  * <p>Values of recent files wait in a queue of their own. Others may use all the room that these leave, but can push them
- * out of only a quarter of the cache.
+ * out of only a share of the cache.
  */
 public final class BoundedCache {
 
     private static final int SLOT_BYTES = 96;
-    private static final int OTHERS_SHARE = 4;
 
     /** A cached value. */
     public interface Weighed {
@@ -40,12 +39,19 @@ public final class BoundedCache {
     }
 
     private final long capacityBytes;
+    private final long othersBytes;
     private final Environment environment;
     private final Queue recents = new Queue();
     private final Queue others = new Queue();
     private long loads;
 
     public BoundedCache(long capacityBytes, Environment environment) {
+        this(capacityBytes, capacityBytes / 4, environment);
+    }
+
+    /** @param othersBytes that share */
+    BoundedCache(long capacityBytes, long othersBytes, Environment environment) {
+        this.othersBytes = othersBytes;
         this.capacityBytes = capacityBytes;
         this.environment = environment;
     }
@@ -69,7 +75,7 @@ public final class BoundedCache {
 
     /** How much more of recent files it would keep without evicting any of them. */
     public synchronized long roomForRecents() {
-        return capacityBytes - capacityBytes / OTHERS_SHARE - recents.bytes;
+        return capacityBytes - othersBytes - recents.bytes;
     }
 
     public synchronized long loads() {
@@ -85,7 +91,7 @@ public final class BoundedCache {
                 aged.join(others);
                 continue;
             }
-            Queue from = others.bytes > capacityBytes / OTHERS_SHARE ? others : recents;
+            Queue from = others.bytes > othersBytes ? others : recents;
             Slot<?> oldest = from.slots.getFirst();
             if (oldest.used && chances-- > 0) {
                 oldest.used = false;

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -119,10 +118,7 @@ public final class CachedBytes implements FileBytes {
                 ranges.stream()
                         .filter(range -> !holds(range.from(), range.length()))
                         .map(range -> new PassingBytes.Fetch(
-                                range,
-                                CompletableFuture.supplyAsync(
-                                        () -> fetch(range),
-                                        storage.environment().io())))
+                                range, storage.fetchPassing(key(), offset() + range.from(), range.length())))
                         .toList());
     }
 

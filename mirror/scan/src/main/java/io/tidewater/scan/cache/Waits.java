@@ -1,9 +1,11 @@
 package io.tidewater.scan.cache;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -14,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * take a load down with it: requests run in the background, and end in the cache whether or not anyone still waits.
  */
 public final class Waits {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+    private static final Duration FIRST_CHECK = Duration.ofMillis(20);
+
+    /** Thousands may wait, and each check is a wake-up. */
+    private static final Duration LAST_CHECK = Duration.ofMillis(500);
+
+    private static final Duration FOR_EVER = ChronoUnit.FOREVER.getDuration();
     private static final ScopedValue<Waiter> WAITER = ScopedValue.newInstance();
 
     private record Waiter(Environment environment, Cancellation cancellation) {}
@@ -63,13 +70,37 @@ public final class Waits {
     }
 
     private static void await(Environment environment, CompletableFuture<?> done, Cancellation cancellation) {
-        while (!environment.await(done, CHECK_INTERVAL)) {
+        inCrowd(environment, done, () -> {
             try {
                 cancellation.check();
             } catch (RuntimeException e) {
                 throw new Abandoned(e);
             }
+        });
+    }
+
+    /** Waits for what any number of others may wait for too, and checks the cancellation more and more seldom. */
+    public static void inCrowd(Environment environment, CompletableFuture<?> shared, Cancellation cancellation) {
+        var _ = inCrowd(environment, shared, cancellation, FOR_EVER);
+    }
+
+    /** Returns false at the limit, which is counted in waits, so that a pause of this process does not use it up. */
+    public static boolean inCrowd(
+            Environment environment, CompletableFuture<?> shared, Cancellation cancellation, Duration limit) {
+        if (shared.isDone() || environment.await(shared, FIRST_CHECK)) {
+            return true;
         }
+        // Each timed wait that ends searches the future's list of waiters.
+        CompletableFuture<?> own = shared.copy();
+        for (Duration waited = FIRST_CHECK; waited.compareTo(limit) < 0; ) {
+            cancellation.check();
+            Duration pause = Comparators.min(waited, LAST_CHECK);
+            if (environment.await(own, Comparators.min(pause, limit.minus(waited)))) {
+                return true;
+            }
+            waited = waited.plus(pause);
+        }
+        return false;
     }
 
     /** The result of what is done, or its failure as it was thrown. */

@@ -25,12 +25,18 @@ final class LongColumn implements DecodedColumn {
     /** A binary search costs about as much as testing this many rows. */
     private static final int ROWS_PER_SEARCH = 96;
 
+    private static final int ROWS_PER_RUN = 8;
+
     private final ValueOrder order;
     private final int size;
     private final long @Nullable [] nulls;
     private final long min;
     private final long max;
     private final boolean sorted;
+
+    /** Where each value starts, and the size, if it is sorted and most values repeat, as a parent's key does. */
+    private final int @Nullable [] runs;
+
     private final long[] zoneBounds;
     private final int width;
     private final long widthMask;
@@ -52,6 +58,7 @@ final class LongColumn implements DecodedColumn {
         min = lowest;
         max = highest;
         sorted = ascends(ranks);
+        runs = sorted ? runs(ranks) : null;
         width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min), Byte.SIZE);
         widthMask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
         packed = pack(ranks, min, width);
@@ -94,6 +101,21 @@ final class LongColumn implements DecodedColumn {
         return true;
     }
 
+    private static int @Nullable [] runs(long[] ranks) {
+        int[] starts = new int[ranks.length / ROWS_PER_RUN + 1];
+        int count = 0;
+        for (int row = 0; row < ranks.length; row++) {
+            if (row == 0 || ranks[row] != ranks[row - 1]) {
+                if (count == starts.length - 1) {
+                    return null;
+                }
+                starts[count++] = row;
+            }
+        }
+        starts[count] = ranks.length;
+        return Arrays.copyOf(starts, count + 1);
+    }
+
     /** Padded, so that a whole word can be read at every row of the last group of 64. */
     private static byte[] pack(long[] ranks, long min, int width) {
         byte[] packed = new byte[(ranks.length + Long.SIZE) * width + Long.BYTES];
@@ -117,6 +139,8 @@ final class LongColumn implements DecodedColumn {
         int end = set.firstAbove(max);
         if (first >= end) {
             selection.clear();
+        } else if (runs != null && end - first > runs.length / ROWS_PER_RUN) {
+            retainByRuns(runs, set, first, selection);
         } else if (sorted && end - first <= size / ROWS_PER_SEARCH) {
             retainBySearch(set, first, end, selection);
         } else {
@@ -132,6 +156,21 @@ final class LongColumn implements DecodedColumn {
         }
         int row = firstAtLeast(set.lows[0], 0);
         return row == size || rank(row) > set.highs[0];
+    }
+
+    private void retainByRuns(int[] starts, LongSet set, int first, Selection selection) {
+        int keptTo = 0;
+        for (int run = 0, interval = first; run < starts.length - 1; run++) {
+            long rank = rank(starts[run]);
+            while (interval < set.highs.length && set.highs[interval] < rank) {
+                interval++;
+            }
+            if (interval < set.lows.length && set.lows[interval] <= rank) {
+                selection.clear(keptTo, starts[run]);
+                keptTo = starts[run + 1];
+            }
+        }
+        selection.clear(keptTo, size);
     }
 
     private void retainBySearch(LongSet set, int first, int end, Selection selection) {
@@ -284,6 +323,9 @@ final class LongColumn implements DecodedColumn {
 
     @Override
     public long retainedBytes() {
-        return 128 + packed.length + (long) Long.BYTES * (zoneBounds.length + (nulls == null ? 0 : nulls.length));
+        return 128
+                + (runs == null ? 0 : (long) Integer.BYTES * runs.length)
+                + packed.length
+                + (long) Long.BYTES * (zoneBounds.length + (nulls == null ? 0 : nulls.length));
     }
 }

@@ -92,7 +92,7 @@ public final class Selection {
         }
     }
 
-    void retainIf(IntPredicate passes) {
+    public void retainIf(IntPredicate passes) {
         for (int w = 0; w < words.length; w++) {
             for (long rest = words[w]; rest != 0; rest &= rest - 1) {
                 if (!passes.test((w << 6) + Long.numberOfTrailingZeros(rest))) {

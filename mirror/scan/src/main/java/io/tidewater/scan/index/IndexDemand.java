@@ -15,6 +15,9 @@ public final class IndexDemand {
     private static final long REPEAT_NANOS = Duration.ofMinutes(1).toNanos();
     private static final int MOST_TRACKED = 1000;
 
+    /** Four times what a scan of history takes. */
+    private static final long PAUSE_NANOS_PER_ROW = 80;
+
     private static final class Tally {
         int count;
         boolean fresh;
@@ -24,9 +27,11 @@ public final class IndexDemand {
 
     private final Environment environment;
     private final Map<IndexRequest, Tally> tallies = new LinkedHashMap<>();
+    private long nextScanNanos;
 
     public IndexDemand(Environment environment) {
         this.environment = environment;
+        nextScanNanos = environment.nanoTime();
     }
 
     /** A query would have gained from this. */
@@ -53,6 +58,19 @@ public final class IndexDemand {
         tally.count = Math.min(RECURRING, tally.count + weight);
         tally.fresh = true;
         tally.notedNanos = now;
+    }
+
+    /**
+     * When a scan of so many rows may start, if an index that will replace it is being built. One starts at once, and those
+     * that follow it closely wait, so that a stream of them leaves the node and the store to the build and the dashboards.
+     */
+    public synchronized long turnOfScan(long rows) {
+        long now = environment.nanoTime();
+        if (now - nextScanNanos < 0) {
+            return nextScanNanos;
+        }
+        nextScanNanos = now + PAUSE_NANOS_PER_ROW * rows;
+        return now;
     }
 
     /** The requests to send now. */

@@ -2,6 +2,7 @@ package io.tidewater.scan.index;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.column.DecodedColumn;
@@ -25,10 +26,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -54,6 +54,9 @@ public final class IndexReader {
     /** A lookup that would read more parts of one run than this is not selective. */
     private static final int MOST_PARTS = 128;
 
+    /** Their entries are held decoded all at once. */
+    private static final int PAGES_PER_BUNDLE = 64;
+
     private final Storage storage;
     private final Cache<Extent, byte[]> cache;
 
@@ -66,24 +69,30 @@ public final class IndexReader {
                 .build();
     }
 
+    /** How many entries the memory for one lookup holds, at about 32 bytes each. */
+    public long affordableEntries() {
+        return storage.memory().capacityBytes() / 16 / 32;
+    }
+
     /**
-     * The entries that pass a condition on the indexed column, in blocks of the given columns. Empty if they are more than
-     * {@code limit}, or the pages to read hold many more than that.
+     * Hands the entries that pass a condition on the indexed column to {@code use}, in bundles of the given columns, none of
+     * them empty. Gives up if they are more than {@code limit}, or the pages to read hold many more than that.
      *
      * @param columns among them the indexed one and {@link IndexPages#FILE}, which comes back as the id of the file
+     * @return whether it has handed over all
      */
-    public Optional<List<RowBlock>> find(
-            List<IndexRun> runs, Predicate.Within condition, List<Column> columns, long limit) {
+    public boolean find(
+            List<IndexRun> runs, Predicate.Within condition, List<Column> columns, long limit, Consumer<RowBlock> use) {
         List<Piece> parts = new ArrayList<>();
         for (IndexRun run : runs) {
             List<Piece> matching = matching(run, run.parts(), condition);
             if (matching.size() > MOST_PARTS) {
-                return Optional.empty();
+                return false;
             }
             parts.addAll(matching);
         }
         if (certainEntries(parts, condition) > limit) {
-            return Optional.empty();
+            return false;
         }
         List<Piece> pages = each(
                         parts,
@@ -99,33 +108,33 @@ public final class IndexReader {
                 2L * runs.size() * pages.stream().mapToInt(Piece::rows).max().orElse(0);
         if (certainEntries(pages, condition) > limit
                 || pages.stream().mapToLong(Piece::rows).sum() > edges + 4 * limit) {
-            return Optional.empty();
+            return false;
         }
-        AtomicLong found = new AtomicLong();
-        List<Optional<RowBlock>> blocks = each(pages, page -> {
-            if (found.get() > limit) {
-                return Optional.empty();
+        long found = 0;
+        for (List<Piece> bundle : Lists.partition(pages, PAGES_PER_BUNDLE)) {
+            RowBlock entries = RowBlock.concat(each(bundle, page -> entries(page, condition, columns)));
+            found += entries.size();
+            if (found > limit) {
+                return false;
             }
-            DataFile file = page.file;
-            RowBlock all = read(
-                    new Extent(file.object(), file.offset(), file.length()),
-                    bytes -> IndexPages.read(file, bytes, 0, columns));
-            RowBlock entries =
-                    withFileIds(passing(all, columns, condition), columns.indexOf(IndexPages.FILE), page.run);
-            found.addAndGet(entries.size());
-            return Optional.of(entries);
-        });
-        return found.get() > limit
-                ? Optional.empty()
-                : Optional.of(blocks.stream()
-                        .flatMap(Optional::stream)
-                        .filter(block -> block.size() > 0)
-                        .toList());
+            if (entries.size() > 0) {
+                use.accept(entries);
+            }
+        }
+        return true;
+    }
+
+    private RowBlock entries(Piece page, Predicate.Within condition, List<Column> columns) {
+        DataFile file = page.file;
+        RowBlock all = read(
+                new Extent(file.object(), file.offset(), file.length()),
+                bytes -> IndexPages.read(file, bytes, 0, columns));
+        return withFileIds(passing(all, columns, condition), columns.indexOf(IndexPages.FILE), page.run);
     }
 
     private static RowBlock passing(RowBlock entries, List<Column> columns, Predicate.Within condition) {
         Selection selection = Selection.all(entries.size());
-        DecodedColumn.of(
+        DecodedColumn.forOneUse(
                         entries.column(columns.indexOf(condition.column())),
                         ValueOrder.of(condition.column().type()))
                 .retain(condition.values(), selection);

@@ -23,7 +23,7 @@ final class GroupWalk implements Walk {
     private final @Nullable Prefetcher prefetcher;
     private final AtomicReference<Place> place = new AtomicReference<>(new Place(-1, List.of()));
 
-    /** @param prefetcher none for a lookup that a {@link Scout} runs ahead of */
+    /** @param prefetcher none for a lookup that a {@link KeyPrefetcher} runs ahead of */
     GroupWalk(GroupListing listing, @Nullable Prefetcher prefetcher) {
         this.listing = listing;
         this.prefetcher = prefetcher;

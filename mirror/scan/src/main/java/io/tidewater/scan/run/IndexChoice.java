@@ -33,6 +33,27 @@ final class IndexChoice {
 
     private IndexChoice() {}
 
+    /** Whether the split is large only because an index for its search has yet to cover its files. */
+    static boolean awaitsIndex(Split split, TableState table) {
+        return split.rows() > RECENT_WINDOW
+                && Estimates.keysAskedFor(split) == Integer.MAX_VALUE
+                && split.filter() instanceof Predicate.All(List<Predicate> terms)
+                && table.indexes().values().stream()
+                                .filter(index -> terms.stream()
+                                        .anyMatch(term -> term instanceof Predicate.Within within
+                                                && within.column().id()
+                                                        == index.definition().columnId()
+                                                && isSearch(within)))
+                                .mapToLong(index -> table.liveRows() - index.liveRows(table))
+                                .min()
+                                .orElse(0)
+                        > RECENT_WINDOW;
+    }
+
+    private static boolean isSearch(Predicate.Within condition) {
+        return condition.values().listed() > 0 && condition.values().listed() <= MOST_LISTED;
+    }
+
     /** @param table the version that the split's target files are from */
     static Optional<Indexed> narrow(Split split, TableState table, boolean topN, TableView view, TableCaches caches) {
         long rows = split.rows();
@@ -90,8 +111,7 @@ final class IndexChoice {
         }
         if (rows > (bounded ? RECENT_WINDOW : WORTH_AN_INDEX)) {
             conditions.stream()
-                    .filter(condition -> condition.values().listed() > 0
-                            && condition.values().listed() <= MOST_LISTED)
+                    .filter(IndexChoice::isSearch)
                     .filter(condition ->
                             lookups.stream().noneMatch(lookup -> lookup.column().equals(condition.column())))
                     .forEach(condition -> demand.note(

@@ -31,10 +31,10 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Replaces the files of a split that an index covers. If the index holds every column that the split reads, its entries
- * become one small file in memory. Otherwise they pick row groups. Either way the scan then filters and masks as always.
+ * become small files in memory. Otherwise they pick row groups. Either way the scan then filters and masks as always.
  */
 final class IndexLookup {
-    private static final long MOST_ENTRIES = 500_000;
+    private static final long MOST_POINTERS = 500_000;
     private static final long FEW_ENTRIES = 4096;
 
     /** An entry costs about as much as scanning this many rows. */
@@ -107,17 +107,25 @@ final class IndexLookup {
 
     /** Empty if too many rows match for the index to pay. */
     Optional<Split> run(IndexReader reader, TableView view) {
-        long limit = Math.clamp(coveredRows / ROWS_PER_ENTRY, FEW_ENTRIES, MOST_ENTRIES);
-        return reader.find(runs, condition, IndexPages.entryColumns(held), limit)
-                .map(blocks -> {
-                    List<Split.Slice> slices = new ArrayList<>();
-                    RowBlock live = blocks.isEmpty() ? null : live(RowBlock.concat(blocks), reader, view);
-                    if (live != null && live.size() > 0) {
-                        slices.addAll(covering ? List.of(gather(live)) : groupsOf(live, reader, view));
-                    }
-                    slices.addAll(uncovered);
-                    return split.with(slices);
-                });
+        long most = covering ? Math.max(MOST_POINTERS, reader.affordableEntries()) : MOST_POINTERS;
+        long limit = Math.clamp(coveredRows / ROWS_PER_ENTRY, FEW_ENTRIES, most);
+        List<Split.Slice> slices = new ArrayList<>();
+        Map<Long, RoaringBitmap> pointers = new TreeMap<>();
+        boolean whole = reader.find(runs, condition, IndexPages.entryColumns(held), limit, entries -> {
+            RowBlock live = live(entries, reader, view);
+            if (!covering) {
+                addPointers(live, pointers);
+            } else if (live.size() > 0) {
+                slices.add(gather(live));
+            }
+        });
+        if (!whole) {
+            return Optional.empty();
+        }
+        reader.each(List.copyOf(pointers.entrySet()), file -> groupsOf(target(file.getKey()), file.getValue(), view))
+                .forEach(slices::addAll);
+        slices.addAll(uncovered);
+        return Optional.of(split.with(slices));
     }
 
     /** Without the entries of other files, and of rows that the version has deleted. */
@@ -150,18 +158,12 @@ final class IndexLookup {
                 new Part.Gathered(new ParquetWriter(held, key).append(byKey).finish()));
     }
 
-    private List<Split.Slice> groupsOf(RowBlock entries, IndexReader reader, TableView view) {
+    private void addPointers(RowBlock entries, Map<Long, RoaringBitmap> byFile) {
         long[] files = files(entries);
         long[] rows = rows(entries);
-        Map<Long, RoaringBitmap> byFile = new TreeMap<>();
         for (int i = 0; i < files.length; i++) {
             byFile.computeIfAbsent(files[i], _ -> new RoaringBitmap()).add((int) rows[i]);
         }
-        return reader
-                .each(List.copyOf(byFile.entrySet()), file -> groupsOf(target(file.getKey()), file.getValue(), view))
-                .stream()
-                .flatMap(List::stream)
-                .toList();
     }
 
     private static List<Split.Slice> groupsOf(Part.Target file, RoaringBitmap rows, TableView view) {

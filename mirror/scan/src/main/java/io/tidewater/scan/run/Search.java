@@ -89,7 +89,7 @@ final class Search {
             int passed = selection.count();
             if (passed > 0) {
                 walk.notePassed(group);
-                selection.remove(view.hidden(group));
+                view.removeHidden(group, selection);
             }
             int[] rows = selection.rows();
             count(group, passed, rows.length);
@@ -137,8 +137,8 @@ final class Search {
             boolean further = recency < oldest;
             oldest = Math.min(oldest, recency);
             groups++;
-            if (groups == BROAD + 1 || (groups > BROAD && further)) {
-                usage.note(needs, oldest, groups == BROAD + 1);
+            if (groups == BROAD + 1 || (groups > BROAD && (further || Integer.bitCount(groups) == 1))) {
+                usage.note(needs, oldest, groups, groups == BROAD + 1);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.tidewater.scan.run;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.PartialAggregate;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
@@ -29,9 +30,9 @@ public record SplitRunner(TableCaches caches) {
     }
 
     /** If the split looks up a few keys, starts to fetch all that it will need. */
-    public void scout(Split split) {
-        if (Scout.suits(split)) {
-            new Scout(split, caches.view(split.table()), caches.storage()).start();
+    public void prefetchKeys(Split split) {
+        if (KeyPrefetcher.suits(split)) {
+            new KeyPrefetcher(split, caches.view(split.table()), caches.storage()).start();
         }
     }
 
@@ -53,6 +54,15 @@ public record SplitRunner(TableCaches caches) {
         var search = new Search(view, listing, sweep, Long.MAX_VALUE, share.columns(), cancellation);
         return new HitPass(
                 search::next, view, share.columns(), new Reading(caches.storage(), cancellation), share.rows());
+    }
+
+    /** The totals of such a pass. */
+    public ColumnTotals totals(Split share, Cancellation cancellation) {
+        return aggregate(
+                sweep(share, cancellation),
+                ColumnTotals.of(share.columns().size()),
+                caches.storage().environment(),
+                1);
     }
 
     /** The partial aggregate of a scan's rows, worked out on at most so many threads. */

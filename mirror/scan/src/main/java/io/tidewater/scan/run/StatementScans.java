@@ -53,7 +53,7 @@ public final class StatementScans {
                 tables.add(table.table());
                 statement.references.add(new TableReference(request, table, caches, reading));
                 SplitScan scan = statement.references.getLast().open();
-                scan.enlistScout();
+                scan.prefetchKeys();
                 TopN topN = request.topN();
                 statement.scans.add(
                         topN != null && topN.limit() > 0 && topN.limit() <= BestRows.MAX_LIMIT
@@ -63,7 +63,7 @@ public final class StatementScans {
             statement.reduce(reductions(requests, tables));
             for (TableScan scan : statement.scans) {
                 if (scan instanceof SplitScan unfound) {
-                    unfound.enlistScout();
+                    unfound.prefetchKeys();
                     unfound.readAhead();
                 }
             }

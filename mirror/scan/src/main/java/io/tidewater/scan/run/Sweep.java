@@ -3,6 +3,7 @@ package io.tidewater.scan.run;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
+import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
@@ -197,9 +198,10 @@ final class Sweep implements Walk {
         while (count < most && (count == 0 || bytes < Math.min(STRETCH_BYTES, maxBytesAhead / 2))) {
             bytes += unfetched.get(count++).bytesFetchedFor(columns);
         }
-        List<Group> groups = listing.view().stretch(unfetched.subList(0, count), columns, keepsBytes);
+        List<Group> groups =
+                listing.view().stretch(unfetched.subList(0, count), columns, wanted.oftenPasses(), keepsBytes);
         unfetched = unfetched.subList(count, unfetched.size());
-        if (wanted.oftenPasses()) {
+        if (groups.getFirst().part() instanceof Part.Pending) {
             groups.forEach(listing.view()::readMaskAhead);
         }
         synchronized (this) {

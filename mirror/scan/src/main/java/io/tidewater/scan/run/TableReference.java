@@ -1,21 +1,69 @@
 package io.tidewater.scan.run;
 
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.SplitPlanner;
+import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.PendingKeys;
+import io.tidewater.scan.view.TableCache;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.Column;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One table of a statement. It makes the table's scan, through an index where one helps. */
 record TableReference(ScanRequest request, TableParts parts, TableCaches caches, Reading reading) {
     SplitScan open() {
-        Split split = SplitPlanner.plan(parts, request);
+        Predicate filter = SplitPlanner.filterOf(parts.table(), request);
+        int[] keys = keyHashes(filter);
+        if (keys != null) {
+            return lookUp(filter, keys);
+        }
+        Split split = SplitPlanner.plan(parts, request, filter);
         TableView view = caches.view(parts.table());
-        return indexed(split, view).orElseGet(() -> new SplitScan(split, view, reading, parts.allSkipped()));
+        SplitScan scan = indexed(split, view).orElseGet(() -> new SplitScan(split, view, reading, parts.allSkipped()));
+        if (request.topN() == null
+                && parts.version()
+                        .filter(version -> IndexChoice.awaitsIndex(scan.split(), version))
+                        .isPresent()) {
+            scan.startAt(caches.indexDemand().turnOfScan(scan.split().rows()));
+        }
+        return scan;
+    }
+
+    /** Null unless the filter takes only a few values of the first key column. */
+    private int @Nullable [] keyHashes(Predicate filter) {
+        if (!request.feed() && !parts.pending().isEmpty() && filter instanceof Predicate.All(List<Predicate> terms)) {
+            for (Predicate term : terms) {
+                if (term instanceof Predicate.Within(Column column, ValueSet values)
+                        && column.id() == parts.table().schema().keyColumnIds().getFirst()
+                        && values.listed() >= 0
+                        && values.listed() <= KeyPrefetcher.MAX_KEYS) {
+                    return values.hashes();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Leaves out the pending segments that lack the keys, unless so many rows have them that shared masks cost less. */
+    private SplitScan lookUp(Predicate filter, int[] keys) {
+        TableAt table = parts.table();
+        TableCache cache = caches.of(table.schema().id());
+        TableView whole = caches.view(table);
+        PendingKeys pending = cache.pendingKeys(parts);
+        List<Part.Pending> holding = pending.holding(keys, whole);
+        Split split =
+                SplitPlanner.plan(new TableParts(table, parts.settled(), holding, parts.version()), request, filter);
+        TableView view = KeyPrefetcher.suits(split) ? cache.viewOfKeys(table, holding) : whole;
+        return new SplitScan(split, view, reading, pending.allSkipped());
     }
 
     /** The scan with the values that the other side of a join has. */

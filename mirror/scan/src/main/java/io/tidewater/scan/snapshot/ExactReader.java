@@ -24,7 +24,6 @@ import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 
@@ -65,8 +64,7 @@ public final class ExactReader {
 
     /** At a published position. A table under copy can be read too, with the rows that it has so far. */
     public Snapshot withPartialCopiesAt(Position position) {
-        return at(position, Duration.ZERO, all -> new Schemas(all.byId(), all.list(), Set.of(), all.database()))
-                .orElseThrow();
+        return at(position, Duration.ZERO, Schemas::withPartialCopies).orElseThrow();
     }
 
     private Optional<Snapshot> at(Position position, Duration timeout, UnaryOperator<Schemas> view) {

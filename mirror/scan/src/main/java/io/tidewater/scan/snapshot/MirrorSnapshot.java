@@ -9,6 +9,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.run.StatementScans;
+import io.tidewater.scan.split.PageChoice;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
 import io.tidewater.scan.split.Split;
@@ -48,7 +49,6 @@ public final class MirrorSnapshot implements Snapshot {
     private final Watermark watermark;
     private final Schemas schemas;
     private final Map<Integer, TableParts> tables = new ConcurrentHashMap<>();
-    private final Map<Integer, TableParts> feeds = new ConcurrentHashMap<>();
 
     /**
      * @param spans from the version's applied batch through {@code batch}, without a gap
@@ -158,23 +158,25 @@ public final class MirrorSnapshot implements Snapshot {
 
     @Override
     public void fetchAhead(List<ScanRequest> requests) {
-        requests.forEach(request -> caches.storage().readAhead(() -> new SplitRunner(caches).scout(plan(request))));
+        requests.forEach(
+                request -> caches.storage().readAhead(() -> new SplitRunner(caches).prefetchKeys(plan(request))));
     }
 
     @Override
     public Split plan(ScanRequest request) {
-        return SplitPlanner.plan(readable(request), withinFeed(request));
+        ScanRequest retained = withinFeed(request);
+        return SplitPlanner.plan(ReadException.translating(() -> readable(retained)), retained);
     }
 
     private TableParts readable(ScanRequest request) {
-        TableSchema table = schemas.table(request.tableId());
+        TableSchema table = schemas.table(request);
         if (schemas.copying().contains(table.id())) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
                     "table \"%s\" is still being copied from the source".formatted(table.name()));
         }
         caches.of(table.id()).noteQuery();
-        return request.feed() ? feeds.computeIfAbsent(table.id(), this::listFeed) : parts(table.id());
+        return request.feed() ? listFeed(request) : parts(table.id());
     }
 
     @Override
@@ -233,18 +235,20 @@ public final class MirrorSnapshot implements Snapshot {
                 Optional.ofNullable(table));
     }
 
-    private TableParts listFeed(int tableId) {
+    /** Only the steps that the request may need. */
+    private TableParts listFeed(ScanRequest request) {
+        int tableId = request.tableId();
+        var feed = new TableAt(schemas.table(tableId), true, batch, true, batch, List.of());
         TableState table = version.tables().get(tableId);
-        PartTree applied = table == null ? PartTree.EMPTY : caches.of(tableId).feedParts(table.feed());
+        PartTree applied = table == null
+                ? PartTree.EMPTY
+                : caches.of(tableId)
+                        .feedParts(table.feed(), PageChoice.of(table.feed().pages(), request, feed));
         List<Part> parts = new ArrayList<>();
         for (Span span : spans) {
             steps(span, tableId).forEach(step -> parts.add(Part.Feed.of(step)));
         }
-        return new TableParts(
-                new TableAt(schemas.table(tableId), true, batch, true, batch, List.of()),
-                applied,
-                parts,
-                Optional.empty());
+        return new TableParts(feed, applied, parts, Optional.empty());
     }
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */

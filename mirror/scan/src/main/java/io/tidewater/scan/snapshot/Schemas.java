@@ -1,7 +1,13 @@
 package io.tidewater.scan.snapshot;
 
+import com.google.common.collect.Maps;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.table.filter.Gap;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -48,7 +54,8 @@ public record Schemas(
                 case SchemaChange.Define define -> tables.put(define.tableId(), define.table());
                 case SchemaChange.Copying flag when flag.copying() -> nowCopying.add(flag.tableId());
                 case SchemaChange.Copying flag -> nowCopying.remove(flag.tableId());
-                case SchemaChange.OfDatabase described -> nowDatabase = described.attributes();
+                case SchemaChange.OfDatabase described ->
+                    nowDatabase = described.change().applyTo(nowDatabase);
                 case SchemaChange.Drop drop -> {
                     tables.remove(drop.tableId());
                     nowCopying.remove(drop.tableId());
@@ -56,6 +63,31 @@ public record Schemas(
             }
         }
         return new Schemas(tables, nowCopying, nowDatabase);
+    }
+
+    /** As if no table or column were being copied. */
+    Schemas withPartialCopies() {
+        return new Schemas(new TreeMap<>(Maps.transformValues(byId, Refill::ignoredIn)), Set.of(), database);
+    }
+
+    /** The request's table, unless the request needs a column that awaits its {@link Refill}, or rows of a {@link Gap}. */
+    TableSchema table(ScanRequest request) {
+        TableSchema table = table(request.tableId());
+        if (!request.feed() && !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "a partition of table \"%s\" that this query may read is still being copied from the source"
+                            .formatted(table.name()));
+        }
+        for (Column column : table.columns()) {
+            if (Refill.since(column).isPresent() && !request.feed() && request.uses(column.id())) {
+                throw new ReadException(
+                        ReadException.Reason.INCOMPLETE,
+                        "column \"%s\" of table \"%s\" was rewritten, and is still being copied from the source"
+                                .formatted(column.name(), table.name()));
+            }
+        }
+        return table;
     }
 
     TableSchema table(int id) {

@@ -38,7 +38,7 @@ public interface Snapshot {
         return position().value();
     }
 
-    /** The split that yields the rows which pass a request's filter. Planning it reads nothing. */
+    /** The split that yields the rows which pass a request's filter. Planning it reads nothing but a feed's pages. */
     Split plan(ScanRequest request);
 
     /**

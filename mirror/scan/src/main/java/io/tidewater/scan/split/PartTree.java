@@ -37,15 +37,31 @@ public final class PartTree implements Statistics {
     private final long recency;
 
     private PartTree(List<? extends Statistics> children, Map<List<Object>, Merged> inherited) {
+        this(children, inherited, 0, 0);
+    }
+
+    private PartTree(
+            List<? extends Statistics> children,
+            Map<List<Object>, Merged> inherited,
+            long filesLeftOut,
+            long rowsLeftOut) {
         this.children = children;
         merged = Objects.requireNonNullElseGet(inherited.get(contents()), Merged::new);
-        fileCount = children.stream()
-                .mapToLong(child -> child instanceof PartTree tree ? tree.fileCount : 1)
-                .sum();
-        rowCount = children.stream()
-                .mapToLong(child -> child instanceof PartTree tree ? tree.rowCount : child.rows())
-                .sum();
+        fileCount = filesLeftOut
+                + children.stream()
+                        .mapToLong(child -> child instanceof PartTree tree ? tree.fileCount : 1)
+                        .sum();
+        rowCount = rowsLeftOut
+                + children.stream()
+                        .mapToLong(child -> child instanceof PartTree tree ? tree.rowCount : child.rows())
+                        .sum();
         recency = children.stream().mapToLong(Statistics::recency).max().orElse(0);
+    }
+
+    /** Some of a feed's pages. It counts the files and rows of the others too. */
+    public static PartTree over(List<PartTree> trees, long filesLeftOut, long rowsLeftOut) {
+        return new PartTree(
+                trees.stream().filter(tree -> tree.fileCount > 0).toList(), Map.of(), filesLeftOut, rowsLeftOut);
     }
 
     /** The tree of another version of the same table or feed. */

@@ -10,8 +10,16 @@ public final class SplitPlanner {
 
     /** The split yields every row that passes the filter. A request's top-N and semi-joins are left to whoever runs it. */
     public static Split plan(TableParts parts, ScanRequest request) {
+        return plan(parts, request, filterOf(parts.table(), request));
+    }
+
+    public static Predicate filterOf(TableAt table, ScanRequest request) {
+        return Predicate.All.of(Stream.of(Predicate.of(request.filter(), table::column)));
+    }
+
+    /** @param filter that of the request */
+    public static Split plan(TableParts parts, ScanRequest request, Predicate filter) {
         TableAt table = parts.table();
-        Predicate filter = Predicate.All.of(Stream.of(Predicate.of(request.filter(), table::column)));
         return new Split(
                 table,
                 filter,

@@ -14,7 +14,9 @@ import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.FileIndex;
+import io.tidewater.table.schema.Column;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -36,6 +38,9 @@ public final class CachedFile {
     /** Where the other columns lie between a column's chunks, fetching them too is the lesser evil. */
     private static final int INTERLEAVED_GAP_BYTES = 512 << 10;
 
+    /** What S3 sends in a tenth of the time that it takes to answer. */
+    private static final int BYTES_PER_MISS = 256 << 10;
+
     /** Of its row groups. */
     final KeySieve sieve = new KeySieve();
 
@@ -44,6 +49,8 @@ public final class CachedFile {
     private final BoundedCache memory;
     private final BooleanSupplier recent;
     private final Slot<Groups> groups;
+    final Slot<KeyBloom> keyBloom;
+    private final AtomicInteger misses = new AtomicInteger();
 
     CachedFile(DataFile description, FileBytes bytes, BoundedCache memory, BooleanSupplier recent) {
         this.description = description;
@@ -51,6 +58,7 @@ public final class CachedFile {
         this.memory = memory;
         this.recent = recent;
         this.groups = newSlot();
+        keyBloom = newSlot();
     }
 
     /** A file that was made on this node and is not in the store. */
@@ -109,6 +117,21 @@ public final class CachedFile {
         covering(chunks).forEach(range -> bytes.readAhead(range.from(), range.length()));
     }
 
+    /**
+     * Starts to fetch the columns of all its groups, once the requests for single ones have cost as much. A file of scattered
+     * updates spans every key, so every lookup searches it, each in another group.
+     */
+    void noteMiss(List<Column> columns) {
+        List<ColumnChunk> chunks = groups().stream()
+                .flatMap(group -> group.lacking(columns).stream())
+                .toList();
+        if ((long) misses.incrementAndGet() * BYTES_PER_MISS
+                >= covering(chunks).stream().mapToLong(ByteRange::length).sum()) {
+            misses.set(0);
+            readAhead(chunks);
+        }
+    }
+
     void readIndexAhead() {
         if (!isOpen()) {
             bytes.readAhead(description.indexOffset(), description.indexLength());
@@ -131,6 +154,7 @@ public final class CachedFile {
 
     void release() {
         groups.clear();
+        keyBloom.clear();
         bytes.release();
     }
 

@@ -6,6 +6,8 @@ import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
+import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.key.Keys;
 import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
@@ -18,12 +20,14 @@ public final class Group implements Predicate.Rows {
     private final Part part;
     private final CachedGroup cached;
     private final @Nullable Mask passingDeletes;
+    private final @Nullable List<Keys> rewrites;
 
     Group(Part part, CachedGroup cached) {
-        this(part, cached, null);
+        this(part, cached, null, null);
     }
 
-    Group(Part part, CachedGroup cached, @Nullable Mask passingDeletes) {
+    Group(Part part, CachedGroup cached, @Nullable Mask passingDeletes, @Nullable List<Keys> rewrites) {
+        this.rewrites = rewrites;
         this.passingDeletes = passingDeletes;
         this.part = part;
         this.cached = cached;
@@ -36,6 +40,10 @@ public final class Group implements Predicate.Rows {
     /** Its place in its file. */
     public int index() {
         return cached.layout().index();
+    }
+
+    KeyRange keys() {
+        return cached.layout().keys();
     }
 
     CachedGroup cached() {
@@ -107,6 +115,12 @@ public final class Group implements Predicate.Rows {
     @Nullable
     Mask passingDeletes() {
         return passingDeletes;
+    }
+
+    /** Of a passing group, all the keys of later segments that can replace its rows, if its stretch has listed them. */
+    @Nullable
+    List<Keys> rewrites() {
+        return rewrites;
     }
 
     @Override

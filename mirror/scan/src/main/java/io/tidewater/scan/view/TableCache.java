@@ -7,11 +7,14 @@ import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
 import io.tidewater.scan.split.TableAt;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
@@ -25,12 +28,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one table that this node has met, and the trees of its last few versions. */
 public final class TableCache {
     /** A table is kept warm for this long after its last query. */
     private static final long IN_USE_NANOS = Duration.ofMinutes(10).toNanos();
 
+    private static final long LOOKUPS_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long FEED_IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
 
     /** A file is recent if it has a row from this long before the table's newest. */
@@ -81,10 +87,13 @@ public final class TableCache {
 
     private final Storage storage;
     private final CachedDeletes deletes;
+    private final CachedPages pages;
     private final Usage usage;
     private final Map<Part.Identity, Known> files = new ConcurrentHashMap<>();
     private Recent targets = new Recent();
     private Recent feeds = new Recent();
+    private volatile @Nullable PendingKeys pendingKeys;
+    private volatile long lookedUpNanos;
     private volatile long usedNanos;
     private volatile long leastRecency;
     private long feedUsedNanos;
@@ -92,6 +101,7 @@ public final class TableCache {
     public TableCache(Storage storage, DeleteVectors vectors) {
         this.storage = storage;
         this.deletes = new CachedDeletes(storage, vectors);
+        pages = new CachedPages(storage);
         usage = new Usage(storage.environment());
         noteQuery();
     }
@@ -99,6 +109,32 @@ public final class TableCache {
     /** Reading history says nothing about what the table's own scans need, so a feed's view keeps its usage apart. */
     TableView view(TableAt table) {
         return new TableView(table, this, table.feed() ? new Usage(storage.environment()) : usage);
+    }
+
+    /** For a lookup, which it notes. Not for a feed. */
+    public PendingKeys pendingKeys(TableParts parts) {
+        PendingKeys known = pendingKeys;
+        if (known == null || !known.isOf(parts)) {
+            known = new PendingKeys(parts, known);
+            pendingKeys = known;
+            lookedUpNanos = storage.environment().nanoTime();
+        }
+        return known;
+    }
+
+    boolean hasLookups() {
+        return pendingKeys != null && storage.environment().nanoTime() - lookedUpNanos < LOOKUPS_NANOS;
+    }
+
+    /** A view that is right only for keys which none but these of the pending segments have. */
+    public TableView viewOfKeys(TableAt table, List<Part.Pending> holding) {
+        List<Part.Pending> rewrites = new ArrayList<>();
+        for (Part.Pending part : holding) {
+            if (part.segment().kind() == Segment.Kind.REWRITES) {
+                rewrites.add(part);
+            }
+        }
+        return new TableView(table, rewrites, true, this, usage);
     }
 
     CachedDeletes deletes() {
@@ -144,9 +180,28 @@ public final class TableCache {
         return storage.environment();
     }
 
-    public synchronized PartTree feedParts(Feed feed) {
+    /** The feed's steps, less those of the pages that are not wanted. It may read the store. */
+    public PartTree feedParts(Feed feed, List<FeedPage> wanted) {
+        PartTree unpaged = unpagedParts(feed);
+        if (feed.pages().isEmpty()) {
+            return unpaged;
+        }
+        List<PartTree> trees = new ArrayList<>(pages.read(wanted));
+        trees.add(unpaged);
+        return PartTree.over(
+                trees,
+                sum(feed.pages(), FeedPage::steps) - sum(wanted, FeedPage::steps),
+                sum(feed.pages(), FeedPage::rows) - sum(wanted, FeedPage::rows));
+    }
+
+    private static long sum(List<FeedPage> pages, ToLongFunction<FeedPage> figure) {
+        return pages.stream().mapToLong(figure).sum();
+    }
+
+    private synchronized PartTree unpagedParts(Feed feed) {
         feedUsedNanos = storage.environment().nanoTime();
-        return feeds.get(feed, () -> feed.steps().<Part>map(Part.Feed::of).toList());
+        return feeds.get(
+                feed, () -> feed.unpagedSteps().<Part>map(Part.Feed::of).toList());
     }
 
     CachedFile file(Part part, TableSchema table) {
@@ -181,10 +236,15 @@ public final class TableCache {
      * that outlasts it merely fetches them again.
      */
     public void sweep(Iterable<Part> current) {
+        if (!hasLookups()) {
+            pendingKeys = null;
+        }
         List<CachedFile> unwanted = new ArrayList<>();
         synchronized (this) {
             current.forEach(this::keep);
-            if (storage.environment().nanoTime() - feedUsedNanos < FEED_IN_USE_NANOS) {
+            boolean feedInUse = storage.environment().nanoTime() - feedUsedNanos < FEED_IN_USE_NANOS;
+            pages.sweep(!feedInUse);
+            if (feedInUse) {
                 feeds.newest().forEach(this::keep);
             } else {
                 feeds = new Recent();
@@ -203,6 +263,7 @@ public final class TableCache {
             targets = new Recent();
             feeds = new Recent();
         }
+        pages.sweep(true);
         all.forEach(known -> known.file.release());
     }
 

@@ -1,18 +1,24 @@
 package io.tidewater.scan.view;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.scan.cache.BoundedCache;
+import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.FileBytes;
+import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.split.KeySieve;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.TableAt;
+import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.SortedChanges;
+import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ColumnChunk;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
@@ -25,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +47,13 @@ public final class TableView {
 
     private static final int FILES_AHEAD = 16;
 
+    /** A lookup reads one group of a larger file, and would pay for all with its filter. */
+    private static final int MAX_FILTERED_ROWS = 16 * ParquetWriter.ROW_GROUP_ROWS;
+
     private final TableSchema schema;
     private final long batch;
     private final boolean sharesMasks;
+    private final boolean masksByRow;
     private final long appliedBatch;
     private final List<Part.Pending> rewrites;
     private final Usage usage;
@@ -50,11 +61,17 @@ public final class TableView {
     private final Map<Part.Gathered, CachedFile> gathered = new ConcurrentHashMap<>(0);
 
     TableView(TableAt table, TableCache cache, Usage usage) {
+        this(table, table.rewrites(), false, cache, usage);
+    }
+
+    /** @param masksByRow if so, {@code rewrites} need only hold those of the keys that the view will be asked about */
+    TableView(TableAt table, List<Part.Pending> rewrites, boolean masksByRow, TableCache cache, Usage usage) {
         this.schema = table.schema();
         this.batch = table.batch();
-        this.sharesMasks = table.wholeBatch();
+        this.sharesMasks = table.wholeBatch() && !masksByRow;
+        this.masksByRow = masksByRow;
         this.appliedBatch = table.appliedBatch();
-        this.rewrites = table.rewrites();
+        this.rewrites = rewrites;
         this.usage = usage;
         this.cache = cache;
     }
@@ -104,36 +121,58 @@ public final class TableView {
     /** Like {@link #groups}, but adds nothing to the cache in memory. They are to be read through {@link #stretch}. */
     public List<Group> passingGroups(Part part, boolean keepsBytes) {
         Mask deleted = cache.deletes().passing(part);
-        return Lists.transform(file(part).peekGroups(keepsBytes), group -> new Group(part, group, deleted));
+        return Lists.transform(file(part).peekGroups(keepsBytes), group -> new Group(part, group, deleted, null));
     }
 
     /**
      * Starts to fetch the columns of some passing groups of one file. Returns them as groups that keep to themselves what
      * they decode, unless all of it is cached already.
      *
+     * @param masked whether most of the groups will need their masks
      * @param keepsBytes whether the fetched bytes go to the disk cache
      */
-    public List<Group> stretch(List<Group> groups, List<Column> columns, boolean keepsBytes) {
+    public List<Group> stretch(List<Group> groups, List<Column> columns, boolean masked, boolean keepsBytes) {
         CachedFile file = groups.getFirst().cached().file();
+        List<Keys> probes = masked ? rewritesOf(groups) : null;
         List<ColumnChunk> chunks = new ArrayList<>();
+        List<Function<FileBytes, Group>> makers = new ArrayList<>();
         for (Group group : groups) {
-            chunks.addAll(group.cached().layout().chunks(isReady(group, columns) ? List.of() : columns));
+            if (isReady(group, columns)) {
+                makers.add(_ -> group);
+                continue;
+            }
+            RowGroup layout = group.cached().layout();
+            List<Keys> own = probes == null ? null : reaching(probes, layout.keys());
+            chunks.addAll(layout.chunks(columns));
+            if (own != null && !own.isEmpty()) {
+                chunks.addAll(layout.chunks(schema.keyColumns()));
+            }
+            makers.add(bytes -> new Group(
+                    group.part(),
+                    new CachedGroup(file.apart(bytes, cache.environment()), layout, true),
+                    group.passingDeletes(),
+                    own));
         }
         if (keepsBytes) {
             file.readAhead(chunks);
         }
         FileBytes bytes = keepsBytes ? file.bytes() : file.bytes().passing(file.covering(chunks));
-        return groups.stream()
-                .map(group -> isReady(group, columns)
-                        ? group
-                        : new Group(
-                                group.part(),
-                                new CachedGroup(
-                                        file.apart(bytes, cache.environment()),
-                                        group.cached().layout(),
-                                        true),
-                                group.passingDeletes()))
-                .toList();
+        return makers.stream().map(maker -> maker.apply(bytes)).toList();
+    }
+
+    /** The keys of later segments that can replace rows of some groups of a file, which are in order. May read the store. */
+    private List<Keys> rewritesOf(List<Group> groups) {
+        Part part = groups.getFirst().part();
+        List<Keys> probes = new ArrayList<>();
+        KeyRange all = groups.getFirst().keys().span(groups.getLast().keys());
+        if (!(part instanceof Part.Feed)) {
+            forEachRewrite(part, all, appliedBatch, later -> probes.add(later.keys(schema)));
+        }
+        return reaching(probes, all);
+    }
+
+    private static List<Keys> reaching(List<Keys> probes, KeyRange range) {
+        return probes.stream().filter(keys -> keys.anyIn(range)).toList();
     }
 
     private boolean isReady(Group group, List<Column> columns) {
@@ -149,6 +188,23 @@ public final class TableView {
         }
     }
 
+    /** Notes that a lookup lacks these columns of one of the file's groups. See {@link CachedFile#noteMiss}. */
+    public void noteMiss(Part part, List<Column> columns) {
+        file(part).noteMiss(columns);
+    }
+
+    /** The same, but it waits for them. */
+    public void fetch(List<Group> groups, List<Column> columns) {
+        CachedFile file = groups.getFirst().cached().file();
+        List<ColumnChunk> chunks = new ArrayList<>();
+        groups.forEach(group -> chunks.addAll(group.cached().lacking(columns)));
+        for (ByteRange range : file.covering(chunks)) {
+            if (!file.bytes().holds(range.from(), range.length())) {
+                file.bytes().read(range.from(), range.length());
+            }
+        }
+    }
+
     /** Those of a file's deletes that are kept outside the log. May read the store. */
     public Mask storedDeletes(Part.Target target) {
         return cache.deletes().stored(target);
@@ -158,10 +214,81 @@ public final class TableView {
         cache.deletes().readAhead(part);
     }
 
+    @Nullable
+    KeyBloom knownKeyBloom(Part part) {
+        KeyBloom filter =
+                part.rows() > MAX_FILTERED_ROWS ? null : file(part).keyBloom.getIfPresent();
+        return filter != null && filter.column.equals(schema.keyColumns().getFirst()) ? filter : null;
+    }
+
+    /** Null if the file is large, or if that would mean waiting for the store or for another thread. */
+    @CanIgnoreReturnValue
+    @Nullable
+    KeyBloom makeKeyBloom(Part part) {
+        if (part.rows() > MAX_FILTERED_ROWS || !file(part).isHeldWhole()) {
+            return null;
+        }
+        Column column = schema.keyColumns().getFirst();
+        Slot<KeyBloom> slot = file(part).keyBloom;
+        if (slot.peek() == null && slot.isClaimed()) {
+            return null;
+        }
+        KeyBloom filter = slot.get(() -> new KeyBloom(column, groups(part)));
+        if (filter.column.equals(column)) {
+            return filter;
+        }
+        // The column has been changed since.
+        slot.clear();
+        return null;
+    }
+
+    public void removeHidden(Group group, Selection selection) {
+        if (masksByRow) {
+            removeRewritten(group, selection);
+            if (group.part() instanceof Part.Target target) {
+                Mask stored = storedDeletes(target);
+                Mask recent = target.deletes().recent();
+                int first = group.cached().layout().firstRow();
+                selection.retainIf(row -> !stored.hides(first + row) && !recent.hides(first + row));
+            } else if (!selection.isEmpty()) {
+                selection.remove(initiallyHidden(group));
+            }
+        } else {
+            selection.remove(hidden(group));
+        }
+    }
+
+    /** Compares the keys of the selected rows alone, and so meets only one group of each segment. */
+    private void removeRewritten(Group group, Selection selection) {
+        if (rewrites.isEmpty()) {
+            return;
+        }
+        int[] rows = selection.rows();
+        group.readAhead(schema.keyColumns());
+        Keys keys = KeyEncoding.of(schema)
+                .keys(schema.keyColumns().stream()
+                        .map(column -> group.cached().column(column).take(rows))
+                        .toList());
+        var mask = new GrowingMask(null, group.rows());
+        forEachRewrite(
+                group.part(),
+                KeyRange.of(keys),
+                appliedBatch,
+                later -> KeyIntersection.forEachMatch(
+                        keys, later.keys(schema), (row, probe) -> mask.accept(rows[row], probe)));
+        selection.remove(mask.bits);
+    }
+
     /** The group's hidden rows as {@link Bits} that must not be changed, or null if there are none. */
     public long @Nullable [] hidden(Group group) {
         if (group.part() instanceof Part.Feed) {
             return null;
+        }
+        List<Keys> listed = group.rewrites();
+        if (listed != null) {
+            var mask = new GrowingMask(initiallyHidden(group), group.rows());
+            listed.forEach(probes -> KeyIntersection.forEachMatch(group.cached().keys(schema), probes, mask));
+            return mask.bits;
         }
         if (!sharesMasks) {
             return hideRewritten(group, initiallyHidden(group), appliedBatch);
@@ -195,8 +322,8 @@ public final class TableView {
             group.cached().readKeysAhead(schema);
             group.readAhead(List.of(ChangeColumns.OPERATION));
         }
-        KeyRange range = group.cached().layout().keys();
-        forEachRewrite(group, appliedBatch, later -> {
+        KeyRange range = group.keys();
+        forEachRewrite(group.part(), range, appliedBatch, later -> {
             // A segment's range tends to span the table, though its keys meet few of the old groups.
             Keys probes = later.keysIfDecoded();
             if (probes == null) {
@@ -237,8 +364,8 @@ public final class TableView {
     /** Adds the rows that segments of batches beyond {@code after} replace. Returns {@code before} itself if there are none. */
     private long @Nullable [] hideRewritten(Group group, long @Nullable [] before, long after) {
         var mask = new GrowingMask(before, group.rows());
-        KeyRange range = group.cached().layout().keys();
-        forEachRewrite(group, after, later -> {
+        KeyRange range = group.keys();
+        forEachRewrite(group.part(), range, after, later -> {
             Keys probes = later.keys(schema);
             if (probes.anyIn(range)) {
                 KeyIntersection.forEachMatch(group.cached().keys(schema), probes, mask);
@@ -247,10 +374,9 @@ public final class TableView {
         return mask.bits;
     }
 
-    /** Visits the row groups, in segments of batches beyond {@code after}, whose keys can replace rows of this one. */
-    private void forEachRewrite(Group group, long after, Consumer<CachedGroup> visitor) {
-        KeyRange range = group.cached().layout().keys();
-        int ownStep = group.part() instanceof Part.Pending part ? part.step() : -1;
+    /** Visits the row groups, in segments of batches beyond {@code after}, whose keys can replace the part's rows in a range. */
+    private void forEachRewrite(Part part, KeyRange range, long after, Consumer<CachedGroup> visitor) {
+        int ownStep = part instanceof Part.Pending pending ? pending.step() : -1;
         for (int i = rewrites.size() - 1; i >= 0; i--) {
             Part.Pending later = rewrites.get(i);
             if (later.step() <= ownStep || later.through() <= after) {

@@ -30,13 +30,25 @@ public final class Usage {
         }
     }
 
+    /**
+     * @param reach the recency of the oldest part for which a scan had the need
+     * @param groups about the most row groups for which one scan had it
+     */
+    record Habit(long reach, int groups) {
+        private static final Habit NONE = new Habit(Long.MAX_VALUE, 0);
+
+        private Habit widenedTo(Habit other) {
+            return new Habit(Math.min(reach, other.reach), Math.max(groups, other.groups));
+        }
+    }
+
     /** The scans that had one need, in this period and the last. */
     private static final class Demand {
         long periodStart;
         int scans;
         int earlierScans;
-        long reach = Long.MAX_VALUE;
-        long earlierReach = Long.MAX_VALUE;
+        Habit habit = Habit.NONE;
+        Habit earlierHabit = Habit.NONE;
 
         Demand(long now) {
             periodStart = now;
@@ -47,9 +59,9 @@ public final class Usage {
             if (elapsed > PERIOD_NANOS || scans >= SCANS_PER_PERIOD) {
                 boolean forgotten = elapsed > 2 * PERIOD_NANOS;
                 earlierScans = forgotten ? 0 : scans;
-                earlierReach = forgotten ? Long.MAX_VALUE : reach;
+                earlierHabit = forgotten ? Habit.NONE : habit;
                 scans = 0;
-                reach = Long.MAX_VALUE;
+                habit = Habit.NONE;
                 periodStart = now;
             }
             return this;
@@ -66,23 +78,22 @@ public final class Usage {
         this.environment = environment;
     }
 
-    /** @param recency that of the oldest part for which the scan has had these needs */
-    public synchronized void note(Iterable<Need> needs, long recency, boolean firstOfScan) {
+    /** @param recency that of the oldest of the groups for which the scan has had these needs so far */
+    public synchronized void note(Iterable<Need> needs, long recency, int groups, boolean firstOfScan) {
         long now = environment.nanoTime();
         for (Need need : needs) {
             Demand demand = demands.computeIfAbsent(need, _ -> new Demand(now)).at(now);
             demand.scans += firstOfScan ? 1 : 0;
-            demand.reach = Math.min(demand.reach, recency);
+            demand.habit = demand.habit.widenedTo(new Habit(recency, groups));
         }
     }
 
-    /** For each habitual need, the recency of the oldest part that had it. */
-    synchronized Map<Need, Long> habits() {
+    synchronized Map<Need, Habit> habits() {
         long now = environment.nanoTime();
-        Map<Need, Long> habits = new TreeMap<>(ORDER);
+        Map<Need, Habit> habits = new TreeMap<>(ORDER);
         demands.forEach((need, demand) -> {
             if (demand.at(now).scans + demand.earlierScans >= HABIT) {
-                habits.put(need, Math.min(demand.reach, demand.earlierReach));
+                habits.put(need, demand.habit.widenedTo(demand.earlierHabit));
             }
         });
         return habits;

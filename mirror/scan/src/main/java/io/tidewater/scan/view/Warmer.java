@@ -6,6 +6,7 @@ import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.Usage.Habit;
 import io.tidewater.scan.view.Usage.Need;
 import io.tidewater.table.schema.Column;
 import java.time.Duration;
@@ -117,13 +118,16 @@ public final class Warmer {
     /** Opens new parts of the view, and decodes and indexes the columns that its scans habitually need. */
     public void decode(TableAt table, List<? extends Part> parts) {
         TableView view = caches.view(table);
-        Map<Need, Long> habits = view.usage().habits();
+        Map<Need, Habit> habits = view.usage().habits();
         long budget = storage.memory().capacityBytes() / CACHE_SHARE;
         for (Part part : parts) {
             if (budget < 0 || isOverdue()) {
                 return;
             }
             List<Group> groups = view.groups(part);
+            if (part instanceof Part.Pending && caches.of(table.schema().id()).hasLookups()) {
+                view.makeKeyBloom(part);
+            }
             for (Column column : table.schema().columns()) {
                 if (reaches(habits, new Need(Need.Kind.VALUES, column.id()), part) && !isOverdue()) {
                     budget -= (long) BYTES_PER_VALUE * part.rows();
@@ -134,15 +138,18 @@ public final class Warmer {
         }
     }
 
-    /** Brings the masks that the view's scans habitually need up to its position. */
+    /**
+     * Brings the masks that the view's scans habitually need up to its position. A mask costs no less ahead than on demand,
+     * so a scan that picks a few groups from a long history gets only about as many of the newest.
+     */
     public void mask(TableParts table) {
         TableView view = caches.view(table.table());
-        Long reach = view.usage().habits().get(Need.MASKS);
-        if (reach == null) {
+        Habit habit = view.usage().habits().get(Need.MASKS);
+        if (habit == null) {
             return;
         }
-        int budget = MAX_MASKED_GROUPS;
-        for (Part part : table.matching(rows -> rows.recency() >= reach).reversed()) {
+        int budget = Math.min(2 * habit.groups(), MAX_MASKED_GROUPS);
+        for (Part part : table.matching(rows -> rows.recency() >= habit.reach()).reversed()) {
             if (view.file(part).isOpen()) {
                 for (Group group : view.groups(part)) {
                     if (budget-- == 0 || isOverdue()) {
@@ -154,8 +161,9 @@ public final class Warmer {
         }
     }
 
-    private static boolean reaches(Map<Need, Long> habits, Need need, Part part) {
-        return part.recency() >= habits.getOrDefault(need, Long.MAX_VALUE);
+    private static boolean reaches(Map<Need, Habit> habits, Need need, Part part) {
+        Habit habit = habits.get(need);
+        return habit != null && part.recency() >= habit.reach();
     }
 
     private static void prepare(Group group, Column column, boolean indexed) {

@@ -82,12 +82,12 @@ class CachedBytesTest {
     void historyCannotEvictARecentFileUntilThatHasAged() {
         Storage storage = restart(8 * MB);
         var isRecent = new AtomicBoolean(true);
-        var recent = new CachedBytes(storage, stored("recent", 5 * MB, new Random(1)), isRecent::get);
+        var recent = new CachedBytes(storage, stored("recent", 3 * MB, new Random(1)), isRecent::get);
         var old = new CachedBytes(storage, stored("old", 12 * MB, new Random(2)));
-        recent.read(0, 5 * MB);
+        recent.read(0, 3 * MB);
 
         old.blockLoads().forEach(Runnable::run);
-        assertThat(recent.holds(0, 5 * MB)).isTrue();
+        assertThat(recent.holds(0, 3 * MB)).isTrue();
 
         isRecent.set(false);
         for (int pass = 0; pass < 3; pass++) {

@@ -2,7 +2,10 @@ package io.tidewater.scan.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.Scan;
@@ -14,6 +17,7 @@ import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.FileIndex;
@@ -25,6 +29,9 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
@@ -34,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.pcollections.TreePMap;
 
 /** Files of many row groups, in both layouts, read through caches of every size. */
 class ColdScanTest {
@@ -117,6 +126,93 @@ class ColdScanTest {
     }
 
     @Test
+    void scatteredKeysFillTheDiskCacheInFewRequestsAndDecodeNothingForGood() {
+        TableCaches caches = withHistory();
+        var random = new Random(1);
+
+        for (int round = 0; round < 5; round++) {
+            long[] orders = random.longs(40 << round, 0, FILES * FILE_ROWS / ROWS_PER_ORDER)
+                    .distinct()
+                    .toArray();
+            List<Long> found = new ArrayList<>();
+            new TableRows(whole(), caches, Cancellation.NONE)
+                    .among(
+                            1,
+                            LongVector.of(orders),
+                            block -> found.addAll(Longs.asList(((LongVector) block.column(1)).values())));
+
+            assertThat(found.stream().sorted().toList())
+                    .isEqualTo(LongStream.of(orders)
+                            .flatMap(order -> LongStream.range(order * ROWS_PER_ORDER, (order + 1) * ROWS_PER_ORDER))
+                            .filter(row -> !isDeleted((int) row))
+                            .mapToObj(row -> valueOr0(4, (int) row))
+                            .sorted()
+                            .toList());
+        }
+
+        assertThat(caches.storage().fetches())
+                .as("not one for each of the 150 chunks")
+                .isLessThan(20);
+        assertThat(caches.storage().memory().usedBytes()).isLessThan(1 << 18);
+    }
+
+    @Test
+    void keysAreFoundInFilesOfScatteredUpdates() {
+        List<Column> columns = COLUMNS.subList(0, 2);
+        var table =
+                new TableAt(new TableSchema(1, 1, "public", "t", columns, List.of(1)), false, 1, true, 1, List.of());
+        List<Split.Slice> slices = new ArrayList<>();
+        for (int file = 0; file < FILES; file++) {
+            var writer = new ParquetWriter(columns, List.of(1));
+            for (long key = file; key < 4_000_000; key += 100) {
+                writer.add(0, key);
+                writer.add(1, -key);
+                writer.endRow();
+            }
+            EncodedFile encoded = writer.finishByColumn();
+            STORE.create("scattered-" + file, encoded.bytes());
+            slices.add(Split.Slice.whole(new Part.Target(encoded.storedAs("scattered-" + file), Deletes.NONE, file)));
+        }
+        var rows = new TableRows(
+                new Split(table, new Predicate.All(List.of()), columns, slices), withHistory(), Cancellation.NONE);
+        var random = new Random(1);
+
+        for (int round = 0; round < 20; round++) {
+            long[] keys = random.longs(10 * round + 1, 0, 4_000_000).distinct().toArray();
+            List<Long> found = new ArrayList<>();
+            rows.among(
+                    1,
+                    LongVector.of(keys),
+                    block -> found.addAll(Longs.asList(((LongVector) block.column(1)).values())));
+
+            assertThat(found)
+                    .containsExactlyInAnyOrderElementsOf(LongStream.of(keys)
+                            .filter(key -> key % 100 < FILES)
+                            .mapToObj(key -> -key)
+                            .toList());
+        }
+    }
+
+    @Test
+    void oldColumnsAreFetchedAheadOnlyIfTheyFit() {
+        TableCaches caches = withHistory();
+        var rows = new TableRows(whole(), caches, Cancellation.NONE);
+
+        rows.fetchOld(0.01);
+        assertThat(caches.storage().bytesFetched()).isLessThan(bytesOf(1, 4) / 10);
+
+        rows.fetchOld(0.5);
+        long fetches = caches.storage().fetches();
+        var count = new AtomicLong();
+        rows.read(Filter.TRUE, block -> count.addAndGet(block.size()));
+        assertThat(count)
+                .hasValue(IntStream.range(0, FILES * FILE_ROWS)
+                        .filter(row -> !isDeleted(row))
+                        .count());
+        assertThat(caches.storage().fetches()).isEqualTo(fetches);
+    }
+
+    @Test
     void theRowsOfAKeysFirstColumnAreEstimatedFromItsBounds() {
         List<Value> orders =
                 LongStream.range(0, 10).<Value>mapToObj(Value.OfLong::new).toList();
@@ -124,6 +220,24 @@ class ColdScanTest {
                 runner(Environment.SYSTEM, 1, 1).open(split(BY_COLUMN, new Filter.In(1, orders), 4), Cancellation.NONE);
 
         assertThat(scan.estimatedRows()).isEqualTo(10 * ROWS_PER_ORDER);
+    }
+
+    /** A newer file makes the others count as history. */
+    private static TableCaches withHistory() {
+        TableCaches caches = runner(Environment.SYSTEM, 1 << 22, 1 << 26).caches();
+        var newer = new Lineage(0, Segment.Kind.INSERTS, Position.ZERO, new Position(FILES), 0, 0);
+        caches.of(1)
+                .targetParts(TreePMap.singleton(
+                        1L, new TargetFile(1, BY_GROUP.getFirst().file(), Deletes.NONE, newer)));
+        return caches;
+    }
+
+    private static Split whole() {
+        return new Split(
+                TABLE,
+                new Predicate.All(List.of()),
+                List.of(TABLE.column(1), TABLE.column(4)),
+                Lists.transform(BY_COLUMN, Split.Slice::whole));
     }
 
     private static void assertTotals(ColumnTotals totals, int columnId, IntPredicate passes) {

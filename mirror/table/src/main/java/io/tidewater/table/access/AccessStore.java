@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  */
 public final class AccessStore {
     private static final String PREFIX = "access/";
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final int PAGE = 1000;
 
     /** @param id lets a writer whose reply was lost recognize its own revision */
@@ -87,7 +87,7 @@ public final class AccessStore {
     private Optional<Revision> read(String key) {
         return store.get(key).map(bytes -> {
             Revision revision = Json.parse(bytes, Revision.class);
-            if (revision.format() != FORMAT) {
+            if (revision.format() > FORMAT) {
                 throw new UserError("The users in %s were stored by a newer release of Tidewater.".formatted(key));
             }
             return revision;

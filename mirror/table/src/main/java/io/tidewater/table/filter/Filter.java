@@ -3,6 +3,7 @@ package io.tidewater.table.filter;
 import io.tidewater.table.schema.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,15 @@ public sealed interface Filter {
         public Or {
             terms = List.copyOf(terms);
         }
+    }
+
+    /** The ids of the columns that it tests, with repeats. */
+    static Stream<Integer> testedColumns(Filter filter) {
+        return switch (filter) {
+            case OnColumn condition -> Stream.of(condition.columnId());
+            case And(List<Filter> terms) -> terms.stream().flatMap(Filter::testedColumns);
+            case Or(List<Filter> terms) -> terms.stream().flatMap(Filter::testedColumns);
+        };
     }
 
     static Filter equal(int columnId, Value value) {

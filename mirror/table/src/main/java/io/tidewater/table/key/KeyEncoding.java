@@ -16,6 +16,7 @@ import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 
 /**
@@ -158,6 +159,13 @@ public final class KeyEncoding {
             offsets[row + 1] = out.size();
         }
         return new VariableKeys(new BytesVector(out.array(), offsets, null, null));
+    }
+
+    /** How many bytes a key column of this type takes, if that is the same for all its values. */
+    public static OptionalInt fixedBytes(ColumnType type) {
+        return isWide(type)
+                ? OptionalInt.of(2 * Long.BYTES)
+                : type.isLong() ? OptionalInt.of(Long.BYTES) : OptionalInt.empty();
     }
 
     private static boolean isWide(ColumnType type) {

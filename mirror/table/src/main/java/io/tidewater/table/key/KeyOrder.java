@@ -1,8 +1,8 @@
 package io.tidewater.table.key;
 
-import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Stable sorting by key. It merges the ascending runs that it finds, so joined sorted inputs cost only a k-way merge.
@@ -15,8 +15,17 @@ public final class KeyOrder {
     /** From so many runs on, dealing costs less than the rounds of merging that it saves. */
     private static final int MANY_RUNS = 64;
 
+    /** Strings cost more to compare, so for them it can pay from so many. */
+    private static final int FEW_RUNS = 4;
+
     /** Below this average length, galloping gains nothing on the runs. */
     private static final int SHORT_RUN = 16;
+
+    /** A bucket no larger than this is sorted by insertion. */
+    private static final int SMALL_BUCKET = 24;
+
+    /** More buckets than this at once would miss the processor's caches. */
+    private static final int MOST_BUCKET_BITS = 12;
 
     private KeyOrder() {}
 
@@ -28,38 +37,109 @@ public final class KeyOrder {
         int[] runEnds = new int[size + 1];
         int runs = findRuns(keys, order, 0, size, runEnds);
         int[] spare = new int[runs > 1 ? size : 0];
-        if (runs < MANY_RUNS || runs < size / SHORT_RUN) {
+        if (runs < MANY_RUNS ? !alternate(keys, runEnds, runs) : runs < size / SHORT_RUN) {
             mergeRuns(keys, order, runEnds, runs, spare);
             return order;
         }
-        int start = 0;
-        for (int end : deal(keys, order)) {
-            if (end - start > 1) {
-                mergeRuns(keys, order, runEnds, findRuns(keys, order, start, end, runEnds), spare);
-            }
-            start = end;
-        }
+        long[] leads = new long[size];
+        Arrays.setAll(leads, keys::lead);
+        new Dealer(keys, order, leads, spare, new long[size], runEnds).sort(0, size);
         return order;
     }
 
-    /** Orders the rows by the leading bits in which their keys differ, and returns where each bucket ends. */
-    private static int[] deal(Keys keys, int[] order) {
-        long[] leads = new long[order.length];
-        Arrays.setAll(leads, keys::lead);
-        long least = Longs.min(leads);
-        long spread = Longs.max(leads) - least;
-        int shift = Math.max(0, Long.numberOfLeadingZeros(order.length) - Long.numberOfLeadingZeros(spread));
-        int[] next = new int[(int) (spread >>> shift) + 2];
-        for (long lead : leads) {
-            next[(int) ((lead - least) >>> shift) + 1]++;
+    /** Whether many runs of strings all span the middle key of the first, so that a merge would compare at nearly every row. */
+    private static boolean alternate(Keys keys, int[] runEnds, int runs) {
+        if (runs < FEW_RUNS || !(keys instanceof VariableKeys)) {
+            return false;
         }
-        for (int bucket = 1; bucket < next.length; bucket++) {
-            next[bucket] += next[bucket - 1];
+        long middle = keys.lead(runEnds[1] / 2);
+        return IntStream.range(0, runs)
+                        .filter(run -> keys.lead(runEnds[run]) < middle && keys.lead(runEnds[run + 1] - 1) > middle)
+                        .count()
+                > runs / 2;
+    }
+
+    /** Orders rows by the {@link Keys#lead leads} that move along with them, and compares whole keys only where those tie. */
+    private static final class Dealer {
+        private final Keys keys;
+        private final int[] order;
+        private final long[] leads;
+        private final int[] spare;
+        private final long[] spareLeads;
+        private final int[] runEnds;
+
+        Dealer(Keys keys, int[] order, long[] leads, int[] spare, long[] spareLeads, int[] runEnds) {
+            this.keys = keys;
+            this.order = order;
+            this.leads = leads;
+            this.spare = spare;
+            this.spareLeads = spareLeads;
+            this.runEnds = runEnds;
         }
-        for (int row = 0; row < leads.length; row++) {
-            order[next[(int) ((leads[row] - least) >>> shift)]++] = row;
+
+        void sort(int start, int end) {
+            if (end - start <= SMALL_BUCKET) {
+                insert(start, end);
+                return;
+            }
+            long least = Long.MAX_VALUE;
+            long most = Long.MIN_VALUE;
+            for (int i = start; i < end; i++) {
+                least = Math.min(least, leads[i]);
+                most = Math.max(most, leads[i]);
+            }
+            if (least == most) {
+                mergeRuns(keys, order, runEnds, findRuns(keys, order, start, end, runEnds), spare);
+                return;
+            }
+            int from = start;
+            for (int to : deal(start, end, least, most - least)) {
+                if (to - from > 1) {
+                    sort(from, to);
+                }
+                from = to;
+            }
         }
-        return next;
+
+        /** Deals by the leading bits in which the leads differ, and returns where each bucket ends. */
+        private int[] deal(int start, int end, long least, long spread) {
+            int bits = Math.min(MOST_BUCKET_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(end - start));
+            int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(spread) - bits);
+            int[] next = new int[(int) (spread >>> shift) + 2];
+            next[0] = start;
+            for (int i = start; i < end; i++) {
+                next[(int) ((leads[i] - least) >>> shift) + 1]++;
+            }
+            for (int bucket = 1; bucket < next.length; bucket++) {
+                next[bucket] += next[bucket - 1];
+            }
+            for (int i = start; i < end; i++) {
+                int place = next[(int) ((leads[i] - least) >>> shift)]++;
+                spare[place] = order[i];
+                spareLeads[place] = leads[i];
+            }
+            System.arraycopy(spare, start, order, start, end - start);
+            System.arraycopy(spareLeads, start, leads, start, end - start);
+            return next;
+        }
+
+        private void insert(int start, int end) {
+            for (int next = start + 1; next < end; next++) {
+                int row = order[next];
+                long lead = leads[next];
+                int at = next;
+                for (;
+                        at > start
+                                && (leads[at - 1] > lead
+                                        || (leads[at - 1] == lead && keys.compare(order[at - 1], keys, row) > 0));
+                        at--) {
+                    order[at] = order[at - 1];
+                    leads[at] = leads[at - 1];
+                }
+                order[at] = row;
+                leads[at] = lead;
+            }
+        }
     }
 
     /** Writes the start and then the end of each ascending run, and returns how many there are. */

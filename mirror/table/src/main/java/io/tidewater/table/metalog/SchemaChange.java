@@ -3,7 +3,7 @@ package io.tidewater.table.metalog;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.TableSchema;
 
@@ -29,8 +29,8 @@ public sealed interface SchemaChange {
     /** While a table is being copied from the source it holds only some of its rows, and reads of it must fail. */
     record Copying(Position position, int tableId, boolean copying) implements OfTable {}
 
-    /** These replace all attributes of the database. */
-    record OfDatabase(Position position, Attributes attributes) implements SchemaChange {}
+    /** The attributes of the database changed. */
+    record OfDatabase(Position position, AttributeChange change) implements SchemaChange {}
 
     default void writeTo(ByteOutput out) {
         out.writeVarLong(position().value());
@@ -49,8 +49,8 @@ public sealed interface SchemaChange {
                 out.writeBoolean(copying.copying());
             }
             case OfDatabase database -> {
-                out.write(3);
-                database.attributes().writeTo(out);
+                out.write(database.change().removed().isPresent() ? 4 : 3);
+                database.change().writeTo(out);
             }
         }
     }
@@ -61,7 +61,8 @@ public sealed interface SchemaChange {
             case 0 -> new Define(position, SchemaCodec.read(in));
             case 1 -> new Drop(position, in.readVarInt());
             case 2 -> new Copying(position, in.readVarInt(), in.readBoolean());
-            case 3 -> new OfDatabase(position, Attributes.readFrom(in));
+            case 3 -> new OfDatabase(position, AttributeChange.readFrom(in, false));
+            case 4 -> new OfDatabase(position, AttributeChange.readFrom(in, true));
             default -> throw in.damaged("a schema change has an unknown tag");
         };
     }

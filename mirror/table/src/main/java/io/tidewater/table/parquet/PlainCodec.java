@@ -51,20 +51,53 @@ final class PlainCodec {
             int length = values.length(row);
             if (type == PhysicalType.BYTE_ARRAY) {
                 out.writeInt(length);
-            } else if (length != Values.WIDE_BYTES) {
-                throw new IllegalArgumentException("A UUID or wide numeric has %d bytes".formatted(length));
+                out.write(values.data(), values.start(row), length);
+            } else {
+                encodeFixed(values.data(), values.start(row), length, type.width, out);
             }
-            out.write(values.data(), values.start(row), length);
         }
     }
 
-    static BytesVector decodeBytes(ByteInput in, int count, PhysicalType type) {
-        int[] offsets = new int[count + 1];
-        if (type == PhysicalType.FIXED_16) {
-            int start = in.skip(count * Values.WIDE_BYTES);
-            Arrays.setAll(offsets, i -> start + i * Values.WIDE_BYTES);
-            return new BytesVector(in.array(), offsets, null, null);
+    /** In memory every such value has 16 bytes. Those that a narrower type leaves out only repeat the sign. */
+    private static void encodeFixed(byte[] data, int start, int length, int width, ByteOutput out) {
+        if (length != Values.WIDE_BYTES) {
+            throw new IllegalArgumentException("A UUID or wide numeric has %d bytes".formatted(length));
         }
+        int first = start + length - width;
+        for (int at = start; at < first; at++) {
+            if (data[at] != signOf(data[first])) {
+                throw new IllegalArgumentException("A wide numeric is too large for its type");
+            }
+        }
+        out.write(data, first, width);
+    }
+
+    private static byte signOf(byte first) {
+        return (byte) (first >> 7);
+    }
+
+    private static BytesVector decodeFixed(ByteInput in, int count, int width) {
+        byte[] stored = in.array();
+        int start = in.skip(count * width);
+        int[] offsets = new int[count + 1];
+        if (width == Values.WIDE_BYTES) {
+            Arrays.setAll(offsets, i -> start + i * width);
+            return new BytesVector(stored, offsets, null, null);
+        }
+        byte[] data = new byte[count * Values.WIDE_BYTES];
+        Arrays.setAll(offsets, i -> i * Values.WIDE_BYTES);
+        for (int i = 0; i < count; i++) {
+            Arrays.fill(data, offsets[i], offsets[i + 1] - width, signOf(stored[start + i * width]));
+            System.arraycopy(stored, start + i * width, data, offsets[i + 1] - width, width);
+        }
+        return new BytesVector(data, offsets, null, null);
+    }
+
+    static BytesVector decodeBytes(ByteInput in, int count, PhysicalType type) {
+        if (type != PhysicalType.BYTE_ARRAY) {
+            return decodeFixed(in, count, type.width);
+        }
+        int[] offsets = new int[count + 1];
         byte[] data = new byte[in.remaining() - count * Integer.BYTES];
         for (int i = 0; i < count; i++) {
             int length = in.readInt();

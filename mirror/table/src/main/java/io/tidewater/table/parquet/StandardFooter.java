@@ -7,6 +7,7 @@ import io.tidewater.table.schema.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -93,8 +94,9 @@ final class StandardFooter {
     }
 
     private static SchemaElement annotate(SchemaElement field, ColumnType type) {
-        if (PhysicalType.of(type) == PhysicalType.FIXED_16) {
-            field.setType_length(16);
+        int width = PhysicalType.of(type).width;
+        if (width > 0) {
+            field.setType_length(width);
         }
         return switch (type.kind()) {
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, BYTEA -> field;
@@ -147,7 +149,8 @@ final class StandardFooter {
 
     private static byte[] plain(Value value, PhysicalType type) {
         return switch (value) {
-            case Value.OfBytes(byte[] bytes) -> bytes;
+            case Value.OfBytes(byte[] bytes) ->
+                type.width == 0 ? bytes : Arrays.copyOfRange(bytes, bytes.length - type.width, bytes.length);
             case Value.OfLong(long number) -> {
                 ByteOutput out = new ByteOutput(Long.BYTES);
                 PlainCodec.encode(new long[] {number}, type, out);

@@ -45,6 +45,13 @@ public record Attributes(@JsonValue ImmutableSortedMap<String, String> values) {
         return of(all);
     }
 
+    /** With one attribute set, or removed. */
+    public Attributes with(String name, Optional<String> value) {
+        Map<String, String> all = new TreeMap<>(values);
+        all.compute(name, (_, _) -> value.orElse(null));
+        return of(all);
+    }
+
     private Map<String, String> namedAfter(String topic) {
         return values.subMap(topic + '.', topic + (char) ('.' + 1));
     }

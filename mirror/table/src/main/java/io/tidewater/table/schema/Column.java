@@ -13,6 +13,14 @@ public record Column(
         this(id, name, type, nullable, initialDefault, Attributes.NONE);
     }
 
+    /** A column whose type changed beyond what its stored values can follow goes on under an id this much higher. */
+    public static final int ID_STEP = 1 << 16;
+
+    /** Where the column with an id stands among those of the source, stored or not. */
+    public static int place(int id) {
+        return id % ID_STEP;
+    }
+
     public Column(int id, String name, ColumnType type, boolean nullable) {
         this(id, name, type, nullable, Optional.empty());
     }

@@ -30,7 +30,13 @@ public sealed interface Change {
     /** These items take the place of at least as many, numbered {@code first} to {@code last}. */
     record FeedMerged(int tableId, long first, long last, List<Feed.Item> items) implements Change {}
 
-    /** The items up to the one numbered {@code last} leave the feed. */
+    /** The feed's oldest items move into this page. */
+    record FeedPaged(int tableId, FeedPage page) implements Change {}
+
+    /** So many of its oldest pages leave the feed. */
+    record FeedPagesExpired(int tableId, int pages) implements Change {}
+
+    /** The items up to the one numbered {@code last} leave a feed that has no pages. */
     record FeedExpired(int tableId, long last) implements Change {}
 
     record KeyRunAdded(int tableId, KeyRun run) implements Change {}

@@ -26,7 +26,9 @@ final class ChangeCodec {
         INDEX_DEFINED,
         INDEX_DROPPED,
         INDEX_RUN_ADDED,
-        INDEX_RUN_REMOVED
+        INDEX_RUN_REMOVED,
+        FEED_PAGED,
+        FEED_PAGES_EXPIRED
     }
 
     private ChangeCodec() {}
@@ -45,6 +47,8 @@ final class ChangeCodec {
             case Change.FeedMerged(int table, long first, long last, List<Feed.Item> items) ->
                 start(out, Tag.FEED_MERGED, table, first, last).writeList(items, item -> item.writeTo(out));
             case Change.FeedExpired(int table, long last) -> start(out, Tag.FEED_EXPIRED, table, last);
+            case Change.FeedPaged(int table, FeedPage page) -> page.writeTo(start(out, Tag.FEED_PAGED, table));
+            case Change.FeedPagesExpired(int table, int pages) -> start(out, Tag.FEED_PAGES_EXPIRED, table, pages);
             case Change.KeyRunAdded(int table, KeyRun run) -> run.writeTo(start(out, Tag.KEY_RUN_ADDED, table));
             case Change.KeyRunRemoved(int table, long run) -> start(out, Tag.KEY_RUN_REMOVED, table, run);
             case Change.IndexDefined(int table, IndexDefinition index) ->
@@ -75,6 +79,8 @@ final class ChangeCodec {
                 new Change.FeedMerged(
                         in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readList(() -> Feed.Item.readFrom(in)));
             case FEED_EXPIRED -> new Change.FeedExpired(in.readVarInt(), in.readVarLong());
+            case FEED_PAGED -> new Change.FeedPaged(in.readVarInt(), FeedPage.readFrom(in));
+            case FEED_PAGES_EXPIRED -> new Change.FeedPagesExpired(in.readVarInt(), in.readVarInt());
             case KEY_RUN_ADDED -> new Change.KeyRunAdded(in.readVarInt(), KeyRun.readFrom(in));
             case KEY_RUN_REMOVED -> new Change.KeyRunRemoved(in.readVarInt(), in.readVarLong());
             case INDEX_DEFINED -> new Change.IndexDefined(in.readVarInt(), IndexDefinition.readFrom(in));

@@ -44,6 +44,7 @@ public final class CheckpointCodec {
         });
         state.database().writeTo(out);
         state.tables().values().forEach(table -> out.writeList(table.indexes().values(), index -> index.writeTo(out)));
+        state.tables().values().forEach(table -> out.writeList(table.feed().pages(), page -> page.writeTo(out)));
         return out.toChecksummedBytes();
     }
 
@@ -70,6 +71,14 @@ public final class CheckpointCodec {
         if (in.remaining() > 0) {
             tables = tables.stream()
                     .map(table -> table.withIndexes(index(in.readList(() -> TableIndex.readFrom(in)), TableIndex::id)))
+                    .toList();
+        }
+        if (in.remaining() > 0) {
+            tables = tables.stream()
+                    .map(table -> table.with(new Feed(
+                            table.feed().oldestPosition(),
+                            in.readList(() -> FeedPage.readFrom(in)),
+                            table.feed().items())))
                     .toList();
         }
         Map<String, Integer> uses = new HashMap<>();
@@ -106,7 +115,7 @@ public final class CheckpointCodec {
         TableSchema schema = SchemaCodec.read(in);
         boolean copying = in.readBoolean();
         List<TargetFile> files = in.readList(() -> TargetFile.readFrom(in));
-        Feed feed = new Feed(new Position(in.readVarLong()), readNumbered(in, () -> Feed.Item.readFrom(in)));
+        Feed feed = new Feed(new Position(in.readVarLong()), List.of(), readNumbered(in, () -> Feed.Item.readFrom(in)));
         return new TableState(
                 schema,
                 copying,

@@ -1,10 +1,13 @@
 package io.tidewater.table.state;
 
+import com.google.common.collect.ImmutableList;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -12,9 +15,10 @@ import org.pcollections.TreePMap;
  * The applied part of a table's change log. The rest is in the pending spans, and after them in the metalog.
  *
  * @param oldestPosition the feed holds every change from this position on; rows before it are left over and do not count
- * @param items in order, under numbers that have gaps
+ * @param pages the oldest steps, in order
+ * @param items the steps after those, in order, under numbers that have gaps
  */
-public record Feed(Position oldestPosition, TreePMap<Long, Item> items) {
+public record Feed(Position oldestPosition, List<FeedPage> pages, TreePMap<Long, Item> items) {
     /** A step, and when it was applied by the log's clock. */
     public record Item(Step step, long appliedMillis) {
         Stream<String> objects() {
@@ -31,11 +35,39 @@ public record Feed(Position oldestPosition, TreePMap<Long, Item> items) {
         }
     }
 
-    public Stream<Step> steps() {
+    /** All of them, reading one page at a time. */
+    public Stream<Step> steps(Function<Extent, byte[]> read) {
+        return Stream.concat(
+                pages.stream().flatMap(page -> page.decode(read.apply(page.extent())).stream()), unpagedSteps());
+    }
+
+    public Stream<Step> unpagedSteps() {
         return items.values().stream().map(Item::step);
     }
 
+    public long size() {
+        return pages.stream().mapToLong(FeedPage::steps).sum() + items.size();
+    }
+
+    /** Each once for each use, apart from those that only pages name. */
+    Stream<String> objects() {
+        return Stream.concat(
+                pages.stream().map(page -> page.extent().object()),
+                items.values().stream().flatMap(Item::objects));
+    }
+
+    Feed with(TreePMap<Long, Item> newItems) {
+        return new Feed(oldestPosition, pages, newItems);
+    }
+
+    Feed plus(FeedPage page) {
+        return new Feed(
+                oldestPosition,
+                ImmutableList.<FeedPage>builder().addAll(pages).add(page).build(),
+                items);
+    }
+
     Feed plus(Item item) {
-        return new Feed(oldestPosition, items.plus(items.isEmpty() ? 0 : items.lastKey() + 1, item));
+        return with(items.plus(items.isEmpty() ? 0 : items.lastKey() + 1, item));
     }
 }

@@ -13,6 +13,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,12 +25,16 @@ import org.pcollections.TreePMap;
 
 /**
  * Takes a state through one entry. It counts the uses of every object, so an object is condemned by the very entry that
- * stops using it, and never while a pack's other files or the feed still need it.
+ * stops using it, and never while a pack's other files or the feed still need it. What
+ * pages name is not counted: an object whose count falls to zero is looked for in them, and again when its page goes.
  */
 final class Fold {
     private final MirrorState before;
     private final VersionEntry entry;
     private final Map<String, Integer> addedUses = new TreeMap<>();
+    /** Saves searching all pages for them. */
+    private final Set<String> newlyPaged = new HashSet<>();
+
     private Control control;
     private Progress applied;
     private long nextFileId;
@@ -57,15 +62,16 @@ final class Fold {
                 "The entry says %s is applied, and its changes say %s",
                 entry.applied(),
                 applied);
-        List<String> unused = new ArrayList<>();
+        List<String> uncounted = new ArrayList<>();
         PMap<String, Integer> uses = before.uses();
         for (Map.Entry<String, Integer> added : addedUses.entrySet()) {
             int count = uses.getOrDefault(added.getKey(), 0) + added.getValue();
             uses = count == 0 ? uses.minus(added.getKey()) : uses.plus(added.getKey(), count);
-            if (count == 0) {
-                unused.add(added.getKey());
+            if (count == 0 && !newlyPaged.contains(added.getKey())) {
+                uncounted.add(added.getKey());
             }
         }
+        List<String> unused = new ArrayList<>(MirrorState.inNoPage(uncounted, tables.values()));
         if (!entry.checkpoint().equals(before.checkpoint())) {
             unused.addAll(before.checkpoint().objects());
         }
@@ -128,6 +134,8 @@ final class Fold {
             case Change.DeletesStored(int table, long id, Deletes.Stored vector) ->
                 replaceDeletes(table, table(table).file(id), new Deletes(Optional.of(vector), Mask.NONE), 0);
             case Change.FeedMerged merged -> mergeFeed(merged);
+            case Change.FeedPaged(int table, FeedPage page) -> pageFeed(table(table), page);
+            case Change.FeedPagesExpired(int table, int pages) -> expirePages(table(table), pages);
             case Change.FeedExpired(int table, long last) -> expireFeed(table(table), last);
             case Change.KeyRunAdded(int table, KeyRun run) -> {
                 checkState(!table(table).keyRuns().containsKey(run.id()), "File %s is in a key run already", run.id());
@@ -213,7 +221,7 @@ final class Fold {
                 TableState table = table(copying.tableId());
                 put(table.with(table.schema(), copying.copying()));
             } else if (change instanceof SchemaChange.OfDatabase described) {
-                database = described.attributes();
+                database = described.change().applyTo(database);
             }
         }
         for (TableSteps steps : span.tables()) {
@@ -227,6 +235,7 @@ final class Fold {
         for (SchemaChange change : span.schemaChanges()) {
             if (change instanceof SchemaChange.Drop drop && tables.containsKey(drop.tableId())) {
                 count(table(drop.tableId()).objects(), -1);
+                table(drop.tableId()).feed().pages().forEach(this::release);
                 tables = tables.minus(drop.tableId());
             }
         }
@@ -261,17 +270,58 @@ final class Fold {
         for (int i = 0; i < merged.items().size(); i++) {
             items = items.plus(merged.first() + i, merged.items().get(i));
         }
-        put(table.with(new Feed(table.feed().oldestPosition(), items)));
+        put(table.with(table.feed().with(items)));
+    }
+
+    private void pageFeed(TableState table, FeedPage page) {
+        TreePMap<Long, Feed.Item> items = table.feed().items();
+        List<Long> moved = items.keySet().stream().limit(page.steps()).toList();
+        List<Feed.Item> steps = items.values().stream().limit(page.steps()).toList();
+        checkState(
+                moved.size() == page.steps()
+                        && steps.stream()
+                                .flatMap(Feed.Item::objects)
+                                .distinct()
+                                .toList()
+                                .equals(page.objects().keys()),
+                "The feed of table %s does not start with the paged items",
+                table.id());
+        count(steps.stream().flatMap(Feed.Item::objects), -1);
+        count(Stream.of(page.extent().object()), 1);
+        newlyPaged.addAll(page.objects().keys());
+        put(table.with(table.feed().with(items.minusAll(moved)).plus(page)));
+    }
+
+    private void expirePages(TableState table, int expired) {
+        List<FeedPage> pages = table.feed().pages();
+        long oldest = table.feed().oldestPosition().value();
+        for (FeedPage page : pages.subList(0, expired)) {
+            oldest = Math.max(oldest, page.positions().upperEndpoint() + 1);
+            count(Stream.of(page.extent().object()), -1);
+            release(page);
+        }
+        put(table.with(new Feed(
+                new Position(oldest),
+                List.copyOf(pages.subList(expired, pages.size())),
+                table.feed().items())));
+    }
+
+    /** Has the page's objects looked at again, now that it no longer names them. */
+    private void release(FeedPage page) {
+        newlyPaged.clear();
+        count(page.objects().keys().stream(), 0);
     }
 
     private void expireFeed(TableState table, long last) {
+        checkState(table.feed().pages().isEmpty(), "The feed of table %s has older pages", table.id());
         Map<Long, Feed.Item> old = table.feed().items().headMap(last, true);
         long oldest = table.feed().oldestPosition().value();
         for (Feed.Item item : old.values()) {
             oldest = Math.max(oldest, item.step().lastPosition().value() + 1);
             count(item.objects(), -1);
         }
-        put(table.with(new Feed(new Position(oldest), table.feed().items().minusAll(old.keySet()))));
+        put(table.with(
+                new Feed(new Position(oldest), List.of(), table.feed().items().minusAll(old.keySet()))));
     }
 
     private TableState table(int id) {

@@ -30,7 +30,7 @@ public record KeyRun(List<Long> fileIds, List<Part> parts) {
         return fileIds.getFirst();
     }
 
-    Stream<String> objects() {
+    public Stream<String> objects() {
         return parts.stream().map(part -> part.directory().object());
     }
 

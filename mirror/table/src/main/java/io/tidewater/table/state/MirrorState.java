@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.schema.Attributes;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -23,7 +26,7 @@ import org.pcollections.TreePMap;
  * @param tables by id, as of {@code applied}
  * @param pending by the last batch of each
  * @param condemned by the version that condemned them
- * @param uses how many times the tables and spans name each object
+ * @param uses how many times the tables and spans name each object, not counting what the feeds' pages name
  */
 public record MirrorState(
         LogSlot version,
@@ -64,6 +67,37 @@ public record MirrorState(
 
     public TableState table(int id) {
         return requireNonNull(tables.get(id), () -> "Version %d has no table %d".formatted(version.value(), id));
+    }
+
+    /** Those of the objects that no table, span or page names. */
+    public List<String> unusedAmong(List<String> objects) {
+        return inNoPage(
+                objects.stream().filter(object -> !uses.containsKey(object)).toList(), tables.values());
+    }
+
+    static List<String> inNoPage(List<String> objects, Collection<TableState> tables) {
+        if (objects.isEmpty()) {
+            return objects;
+        }
+        List<ObjectSet> paged = tables.stream()
+                .flatMap(table -> table.feed().pages().stream())
+                .map(FeedPage::objects)
+                .toList();
+        return objects.stream()
+                .filter(object -> {
+                    long hash = ObjectSet.hash(object);
+                    return paged.stream().noneMatch(set -> set.hasHash(hash));
+                })
+                .toList();
+    }
+
+    /** All that the tables, spans and pages name, some of them twice. */
+    public Stream<String> objects() {
+        return Stream.concat(
+                uses.keySet().stream(),
+                tables.values().stream()
+                        .flatMap(table -> table.feed().pages().stream())
+                        .flatMap(page -> page.objects().keys().stream()));
     }
 
     /** The state after the next entry. Throws {@link IllegalStateException} if a change does not fit this one. */

@@ -14,6 +14,8 @@ import org.pcollections.TreePMap;
  * @param runs by id
  */
 public record TableIndex(IndexDefinition definition, TreePMap<Long, IndexRun> runs) {
+    private static final int MOST_SETTLED_RUNS = 48;
+
     public long id() {
         return definition.id();
     }
@@ -29,6 +31,11 @@ public record TableIndex(IndexDefinition definition, TreePMap<Long, IndexRun> ru
         return table.files().values().stream()
                 .filter(file -> !covered.contains(file.id()))
                 .toList();
+    }
+
+    /** Whether it has more runs than merging leaves, as after its first build. Searches are slow until then. */
+    public boolean isBeingMerged() {
+        return runs.size() > MOST_SETTLED_RUNS;
     }
 
     /** How many of the table's rows it covers. */

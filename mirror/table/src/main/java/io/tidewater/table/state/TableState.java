@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.table.schema.TableSchema;
+import java.util.List;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -29,7 +30,7 @@ public record TableState(
                 false,
                 TreePMap.empty(),
                 0,
-                new Feed(position, TreePMap.empty()),
+                new Feed(position, List.of(), TreePMap.empty()),
                 TreePMap.empty(),
                 TreePMap.empty());
     }
@@ -84,11 +85,11 @@ public record TableState(
                 schema, copying, files.minus(file.id()), liveRows - file.liveRows(), feed, keyRuns, indexes);
     }
 
-    /** Each object once for each use. */
+    /** Each object once for each use, but not for that by a page of the feed. */
     Stream<String> objects() {
         return Streams.concat(
                 files.values().stream().flatMap(TargetFile::objects),
-                feed.items().values().stream().flatMap(Feed.Item::objects),
+                feed.objects(),
                 keyRuns.values().stream().flatMap(KeyRun::objects),
                 indexes.values().stream().flatMap(TableIndex::objects));
     }

@@ -48,6 +48,10 @@ public final class Mask {
         return (int) rows.rangeCardinality(from, to);
     }
 
+    public boolean hides(int row) {
+        return rows.contains(row);
+    }
+
     public Mask union(Mask other) {
         if (other.isEmpty()) {
             return this;

@@ -1,5 +1,6 @@
 package io.tidewater.table.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
@@ -41,11 +42,29 @@ class AccessStoreTest {
         assertThat(reader.current().userWithToken("token of ben")).isEmpty();
     }
 
+    @Test
+    void aGrantOfFormatOneCoversFeedsToo() {
+        store.create("access/000000000001", """
+                {"format":1,"number":1,"id":"00000000-0000-0000-0000-000000000001","list":{"users":[
+                {"id":"00000000-0000-0000-0000-000000000002","name":"ana","password_verifier":"","token_digest":"",
+                "grants":{"all_tables":false,"table_ids":[7]}}]}}""".getBytes(UTF_8));
+        Selection seventh = Selection.ofTables(Set.of(7));
+
+        open().update(list -> list.with(user("ben")));
+
+        assertThat(open().refresh().user("ana")).map(User::grants).contains(new Grants(seventh, seventh));
+    }
+
     private AccessStore open() {
         return new AccessStore(store, Environment.SYSTEM);
     }
 
     private static User user(String name) {
-        return new User(UUID.randomUUID(), name, "", User.digest("token of " + name), new Grants(false, Set.of(3, 1)));
+        return new User(
+                UUID.randomUUID(),
+                name,
+                "",
+                User.digest("token of " + name),
+                new Grants(new Selection(false, Set.of("sales"), Set.of(3, 1)), Selection.ALL));
     }
 }

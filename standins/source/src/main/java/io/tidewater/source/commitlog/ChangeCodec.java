@@ -11,7 +11,7 @@ import java.util.List;
 public final class ChangeCodec {
     private static final Operation[] OPERATIONS = Operation.values();
     private static final int DDL = 0xFF;
-    private static final int MAX_FRAMING_BYTES = 32;
+    private static final int MAX_FRAMING_BYTES = 16;
     private static final byte[] NOTHING = {};
 
     /** Takes decoded changes, whose spans point into the encoded bytes. */

@@ -10,6 +10,7 @@ import io.tidewater.source.sql.Expression.ColumnName;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.PgTypes;
 import io.tidewater.table.schema.Value;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +154,21 @@ final class Binder {
     }
 
     private static Operand parameter(int index, DataType type) {
-        return new Operand(type, run -> run.read(run.parameters, index, type));
+        Operand plain = new Operand(type, run -> run.read(run.parameters, index, type));
+        if (type.base() != PgType.NUMERIC || type.hasModifier()) {
+            return plain;
+        }
+        return new Operand(type, new Operand.DecimalEvaluator() {
+            @Override
+            public @Nullable Value value(Execution run) {
+                return plain.value(run);
+            }
+
+            @Override
+            public @Nullable BigDecimal decimal(Execution run) {
+                return run.decimalParameters.computeIfAbsent(index, _ -> plain.decimal(run));
+            }
+        });
     }
 
     /** Read on each use, since the session's time zone may change what it means. */

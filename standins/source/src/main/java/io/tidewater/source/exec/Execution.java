@@ -6,7 +6,10 @@ import io.tidewater.pgwire.Values;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.source.txn.Transaction;
 import io.tidewater.table.schema.Value;
+import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement: what its expressions can refer to. */
@@ -21,6 +24,9 @@ final class Execution {
     final Client client;
     final long maxRowBytes;
     final ZoneId zone;
+    /** Those that arithmetic has needed, by index. It needs them for every row, and they are slow to decode. */
+    final Map<Integer, BigDecimal> decimalParameters = new HashMap<>();
+
     /** Replaced after a large value, which it would keep alive. */
     Datum datum = new Datum();
 

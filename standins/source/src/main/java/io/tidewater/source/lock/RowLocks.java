@@ -1,16 +1,25 @@
 package io.tidewater.source.lock;
 
+import io.tidewater.source.storage.RowStore;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Exclusive locks on keys, handed over in order of arrival. Only held locks take memory. */
 public final class RowLocks {
-    private final ConcurrentHashMap<Held, Held> locks = new ConcurrentHashMap<>(1 << 16);
+    /** A prime, so that the choice of a shard says nothing about the place in it. */
+    private static final int SHARDS = 1021;
+
+    /** Keys with one prefix share a shard. A single map's count would pass from core to core with every row. */
+    private final List<ConcurrentHashMap<Held, Held>> shards = Stream.generate(
+                    () -> new ConcurrentHashMap<Held, Held>(32))
+            .limit(SHARDS)
+            .toList();
 
     /**
      * Waits for the lock on a key.
@@ -20,7 +29,7 @@ public final class RowLocks {
     public @Nullable Held acquire(byte[] key, Locker locker) throws DeadlockException {
         Held fresh = new Held(key, locker);
         while (true) {
-            Held existing = locks.putIfAbsent(fresh, fresh);
+            Held existing = fresh.shard().putIfAbsent(fresh, fresh);
             if (existing == null) {
                 return fresh;
             }
@@ -37,14 +46,21 @@ public final class RowLocks {
     /** A held lock and its queue. It is its own map key, which saves an object for each row written. */
     public final class Held implements Comparable<Held> {
         private final byte[] key;
+        private final int prefixHash;
         private final int hash;
         private volatile @Nullable Locker owner;
         private volatile @Nullable Deque<Locker> queue;
 
         private Held(byte[] key, Locker owner) {
             this.key = key;
-            this.hash = spread(key);
+            int prefixBytes = Math.min(key.length, RowStore.PREFIX_BYTES);
+            this.prefixHash = spread(0, key, 0, prefixBytes);
+            this.hash = spread(prefixHash, key, prefixBytes, key.length);
             this.owner = owner;
+        }
+
+        private ConcurrentHashMap<Held, Held> shard() {
+            return shards.get(Integer.remainderUnsigned(prefixHash, SHARDS));
         }
 
         public boolean isOn(byte[] other) {
@@ -60,7 +76,7 @@ public final class RowLocks {
             Locker next = queue == null ? null : queue.poll();
             owner = next;
             if (next == null) {
-                locks.remove(this);
+                shard().remove(this);
             } else {
                 next.wake();
             }
@@ -122,10 +138,10 @@ public final class RowLocks {
     }
 
     /** {@link Arrays#hashCode} multiplies by 31, so composite keys of small numbers collide all the time. */
-    private static int spread(byte[] key) {
-        int hash = 0;
-        for (byte b : key) {
-            hash = hash * 0x01000193 + b;
+    private static int spread(int seed, byte[] key, int from, int to) {
+        int hash = seed;
+        for (int at = from; at < to; at++) {
+            hash = hash * 0x01000193 + key[at];
         }
         return hash;
     }

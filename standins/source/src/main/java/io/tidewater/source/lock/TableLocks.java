@@ -2,7 +2,6 @@ package io.tidewater.source.lock;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,12 +17,17 @@ public final class TableLocks {
 
     public void acquire(String name, boolean exclusive, Locker locker) throws DeadlockException {
         while (true) {
-            NameLock lock = locks.computeIfAbsent(name, NameLock::new);
+            NameLock lock = locks.get(name);
+            if (lock != null && !exclusive && lock.tryShare(locker)) {
+                return;
+            }
+            lock = locks.computeIfAbsent(name, NameLock::new);
             Request request = new Request(lock, locker, exclusive);
             synchronized (lock) {
                 if (lock.retired) {
                     continue;
                 }
+                lock.uncontested = false;
                 // A holder must not queue behind those who are waiting for it.
                 request.yields = lock.queue.isEmpty() || !lock.holders.contains(locker);
                 lock.queue.add(request);
@@ -50,24 +54,46 @@ public final class TableLocks {
 
     private final class NameLock {
         final String name;
-        final Set<Locker> holders = new HashSet<>();
+        final Set<Locker> holders = ConcurrentHashMap.newKeySet();
         final List<Request> queue = new ArrayList<>();
 
         @Nullable
         Locker exclusiveHolder;
 
         boolean retired;
+        /**
+         * While nobody waits or has it exclusively, sharers come and go without the monitor, for which every transaction
+         * would otherwise queue. They change the holders and then read this. Others clear this and then read the holders.
+         */
+        volatile boolean uncontested;
 
         NameLock(String name) {
             this.name = name;
         }
 
-        synchronized void release(Locker locker) {
-            holders.remove(locker);
-            if (locker.equals(exclusiveHolder)) {
-                exclusiveHolder = null;
+        /** The locker does not hold it yet. */
+        boolean tryShare(Locker locker) {
+            if (!uncontested) {
+                return false;
             }
-            changed();
+            holders.add(locker);
+            if (uncontested) {
+                return true;
+            }
+            release(locker);
+            return false;
+        }
+
+        void release(Locker locker) {
+            holders.remove(locker);
+            if (!uncontested) {
+                synchronized (this) {
+                    if (locker.equals(exclusiveHolder)) {
+                        exclusiveHolder = null;
+                    }
+                    changed();
+                }
+            }
         }
 
         synchronized void withdraw(Request request) {
@@ -76,12 +102,18 @@ public final class TableLocks {
         }
 
         private void changed() {
-            if (!queue.isEmpty()) {
-                queue.forEach(request -> request.locker.wake());
-            } else if (holders.isEmpty()) {
+            uncontested = false;
+            queue.forEach(request -> request.locker.wake());
+            // The set's size is only an estimate while it changes.
+            if (queue.isEmpty() && !holders.iterator().hasNext()) {
                 retired = true;
                 locks.remove(name, this);
             }
+            reopen();
+        }
+
+        private void reopen() {
+            uncontested = queue.isEmpty() && exclusiveHolder == null && !retired;
         }
     }
 
@@ -108,6 +140,7 @@ public final class TableLocks {
                 if (exclusive) {
                     lock.exclusiveHolder = locker;
                 }
+                lock.reopen();
                 return true;
             }
         }

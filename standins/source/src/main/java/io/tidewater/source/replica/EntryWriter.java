@@ -8,14 +8,17 @@ import io.tidewater.source.storage.RowBatch;
 import io.tidewater.source.storage.RowBatch.Span;
 import io.tidewater.source.storage.RowStore;
 import io.tidewater.table.row.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 
-/** Writes the rows of a log entry, its blocks side by side. */
+/** Writes the rows of a log entry, and those of a large one side by side. */
 final class EntryWriter implements AutoCloseable {
+    /** Waking a helper for less costs more than it saves. */
+    private static final int TASK_BYTES = 96 << 10;
 
     private final ExecutorService helpers = Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8),
@@ -23,8 +26,8 @@ final class EntryWriter implements AutoCloseable {
 
     /** The caller takes blocks too, so it never waits for a helper that has not been given a core yet. */
     void write(List<Block> blocks, RowStore store) {
-        List<FutureTask<?>> tasks = blocks.stream()
-                .<FutureTask<?>>map(block -> new FutureTask<>(() -> write(block, store), null))
+        List<FutureTask<?>> tasks = runsOf(blocks).stream()
+                .<FutureTask<?>>map(run -> new FutureTask<>(() -> writeRun(run, store), null))
                 .toList();
         tasks.reversed().stream().limit(Math.max(0, tasks.size() - 1)).forEach(helpers::execute);
         tasks.forEach(FutureTask::run);
@@ -41,8 +44,27 @@ final class EntryWriter implements AutoCloseable {
         }
     }
 
-    private static void write(Block block, RowStore store) {
-        RowBatch batch = store.batch((int) block.plainBytes());
+    private static List<List<Block>> runsOf(List<Block> blocks) {
+        List<List<Block>> runs = new ArrayList<>();
+        long bytes = 0;
+        for (int start = 0, end = 1; end <= blocks.size(); end++) {
+            bytes += blocks.get(end - 1).plainBytes();
+            if (bytes >= TASK_BYTES || end == blocks.size()) {
+                runs.add(blocks.subList(start, end));
+                start = end;
+                bytes = 0;
+            }
+        }
+        return runs;
+    }
+
+    private static void writeRun(List<Block> run, RowStore store) {
+        RowBatch batch = store.batch();
+        run.forEach(block -> add(block, batch));
+        store.write(batch);
+    }
+
+    private static void add(Block block, RowBatch batch) {
         block.forEach((record, changes) -> ChangeCodec.decode(changes, (operation, key, row, committed) -> {
             if (record instanceof LogRecord.Chunk) {
                 batch.putProvisional(
@@ -53,7 +75,6 @@ final class EntryWriter implements AutoCloseable {
                 batch.put(key, row);
             }
         }));
-        store.write(batch);
     }
 
     @Override

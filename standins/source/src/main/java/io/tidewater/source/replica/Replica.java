@@ -90,6 +90,7 @@ public final class Replica implements AutoCloseable {
             LogState after = before.after(index, entry, leftovers);
             if (index > rowsIndexAtStart) {
                 leftovers.created.forEach(store::created);
+                leftovers.defined.forEach(table -> store.defined(table.schema(), table.storageId()));
                 if (entry instanceof Entry.Batch batch) {
                     writer.write(batch.blocks(), store);
                 }
@@ -177,6 +178,7 @@ public final class Replica implements AutoCloseable {
     private static final class Leftovers implements LogState.Listener {
         final List<Chore> chores = new ArrayList<>();
         final List<TableSchema> created = new ArrayList<>();
+        final List<Table> defined = new ArrayList<>();
         final LogState before;
 
         Leftovers(LogState before) {
@@ -192,6 +194,7 @@ public final class Replica implements AutoCloseable {
                 add(commit.transaction(), Task.PURGE, open.lastChunk().deleted());
             }
             for (Table table : commit.catalogChange().defined()) {
+                defined.add(table);
                 if (table.schema().version() == 1
                         && table.storageId() == table.schema().id()) {
                     created.add(table.schema());

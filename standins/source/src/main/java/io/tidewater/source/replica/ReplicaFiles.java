@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** A replica's snapshot: RocksDB's files, and beside them the state at the retention floor, which is older. */
 public final class ReplicaFiles {
     private static final String FLOOR_FILE = "floor-state";
-    private static final int VERSION = 1;
+    /** Rows may be in packs since version 2, and an earlier release would misread those. */
+    private static final int VERSION = 2;
 
     private record Start(LogState floor, long pendingRows) {}
 
@@ -71,7 +72,7 @@ public final class ReplicaFiles {
 
     private static Start readStart(Path file) throws IOException {
         ByteInput in = ByteInput.ofChecksummed(file.toString(), Files.readAllBytes(file));
-        in.check(in.readByte() == VERSION, "it was written by a newer release");
+        in.check(in.readByte() <= VERSION, "it was written by a newer release");
         return new Start(Json.parse(in.readSized(), LogState.class), EntryCodec.readPendingRows(in));
     }
 

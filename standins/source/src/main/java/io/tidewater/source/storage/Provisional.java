@@ -1,7 +1,9 @@
 package io.tidewater.source.storage;
 
+import io.tidewater.source.storage.RowBatch.Span;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Provisional {
     private static final byte MARK = (byte) 0xFF;
     private static final int LENGTH_AT = 1 + Long.BYTES;
-    static final int HEADER_BYTES = LENGTH_AT + Integer.BYTES;
+    private static final int HEADER_BYTES = LENGTH_AT + Integer.BYTES;
 
     private Provisional() {}
 
@@ -34,8 +36,11 @@ public final class Provisional {
         return slice(stored, endOfAfter(stored), stored.length);
     }
 
-    static void putHeader(ByteBuffer out, long writer, int afterLength) {
-        out.put(MARK).putLong(writer).putInt(afterLength);
+    /** The value's parts. An empty span stands for an absent row. */
+    static List<Span> of(long writer, Span after, Span before) {
+        ByteBuffer header =
+                ByteBuffer.allocate(HEADER_BYTES).put(MARK).putLong(writer).putInt(after.length());
+        return List.of(Span.of(header.array()), after, before);
     }
 
     private static int endOfAfter(byte[] stored) {

@@ -1,19 +1,15 @@
 package io.tidewater.source.storage;
 
+import io.tidewater.source.storage.NativeBatch.Write;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import org.rocksdb.WriteBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Writes that are applied together. They are laid out in RocksDB's own batch format, to cross JNI once and not per row. */
+/** Changes on their way into the store, sorted by the {@link Pack} that they belong to. It copies none of their bytes. */
 public final class RowBatch {
-    private static final int COUNT_AT = Long.BYTES;
-    private static final int HEADER_BYTES = COUNT_AT + Integer.BYTES;
-    /** Past this the buffer grows to fit exactly, so that a huge row at its end is not copied again. */
-    private static final int HUGE_BYTES = 4 << 20;
-
-    private static final byte DELETE = 0;
-    private static final byte PUT = 1;
-
     /** Part of an array. */
     public record Span(byte[] array, int offset, int length) {
         public static final Span EMPTY = of(new byte[0]);
@@ -21,78 +17,57 @@ public final class RowBatch {
         public static Span of(byte[] array) {
             return new Span(array, 0, array.length);
         }
+
+        int compareTo(Span other) {
+            return Arrays.compareUnsigned(
+                    array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+        }
+
+        boolean startsWith(byte[] prefix) {
+            return length >= prefix.length
+                    && Arrays.equals(array, offset, offset + prefix.length, prefix, 0, prefix.length);
+        }
     }
 
-    private final BaseLayer base;
-    private ByteBuffer buffer;
-    private int count;
+    final List<Write> loose = new ArrayList<>();
+    /** By prefix. Each list is in the order of writing. */
+    final Map<ByteBuffer, List<Write>> packed = new LinkedHashMap<>();
 
-    RowBatch(BaseLayer base, int expectedBytes) {
+    private final BaseLayer base;
+    private final Packing packing;
+    /** The last key's storage id, and its prefix if it is packed. Keys come in runs. */
+    private byte[] runPrefix = new byte[Integer.BYTES];
+
+    private List<Write> run = loose;
+
+    RowBatch(BaseLayer base, Packing packing) {
         this.base = base;
-        buffer = ByteBuffer.allocate(HEADER_BYTES + Math.min(expectedBytes, HUGE_BYTES))
-                .position(HEADER_BYTES);
+        this.packing = packing;
     }
 
     public void put(Span key, Span value) {
-        begin(PUT, key, sized(value.length()));
-        varint(value.length());
-        append(value);
+        add(new Write(key, List.of(value)));
     }
 
     /** An empty span stands for an absent row. */
     public void putProvisional(Span key, long writer, Span after, Span before) {
-        begin(PUT, key, sized(Provisional.HEADER_BYTES + after.length() + before.length()));
-        varint(Provisional.HEADER_BYTES + after.length() + before.length());
-        Provisional.putHeader(buffer, writer, after.length());
-        append(after);
-        append(before);
+        add(new Write(key, Provisional.of(writer, after, before)));
     }
 
     public void delete(Span key) {
-        if (base.mayHold(key)) {
-            put(key, Span.EMPTY);
-        } else {
-            begin(DELETE, key, 0);
+        add(new Write(key, base.mayHold(key) ? List.of(Span.EMPTY) : List.of()));
+    }
+
+    private void add(Write write) {
+        Span key = write.key();
+        if (!key.startsWith(runPrefix)) {
+            int prefixBytes = packing.prefixBytes(ByteBuffer.wrap(key.array()).getInt(key.offset()));
+            runPrefix =
+                    Arrays.copyOfRange(key.array(), key.offset(), key.offset() + Math.max(prefixBytes, Integer.BYTES));
+            run = prefixBytes == Packing.UNPACKED
+                    ? loose
+                    : packed.computeIfAbsent(ByteBuffer.wrap(runPrefix), _ -> new ArrayList<>());
         }
-    }
-
-    boolean isEmpty() {
-        return count == 0;
-    }
-
-    WriteBatch toNative() {
-        buffer.putInt(COUNT_AT, Integer.reverseBytes(count));
-        return new WriteBatch(
-                buffer.hasRemaining() ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array());
-    }
-
-    private void begin(byte kind, Span key, int valueBytes) {
-        int needed = 1 + sized(key.length()) + valueBytes;
-        if (buffer.remaining() < needed) {
-            int used = buffer.position();
-            buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), used + Math.max(needed, used / 2)))
-                    .position(used);
-        }
-        count++;
-        buffer.put(kind);
-        varint(key.length());
-        append(key);
-    }
-
-    /** With the length before them. */
-    private static int sized(int bytes) {
-        return bytes + Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(bytes | 1), 7);
-    }
-
-    private void append(Span span) {
-        buffer.put(span.array(), span.offset(), span.length());
-    }
-
-    private void varint(int value) {
-        int rest = value;
-        for (; rest >= 0x80; rest >>>= 7) {
-            buffer.put((byte) (rest | 0x80));
-        }
-        buffer.put((byte) rest);
+        run.add(write);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.source.storage;
 
 import com.google.common.primitives.Ints;
+import io.tidewater.source.storage.RowBatch.Span;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -8,39 +9,48 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
 
 /** The stored values at one moment, over the base rows if there are any. Any number of threads may read it. */
 public final class RowSnapshot implements AutoCloseable {
-    private final RocksDB db;
+    private final RocksSnapshot rocks;
     private final BaseLayer base;
+    private final Packing packing;
     private final Function<RocksDBException, StorageException> failure;
     private final Runnable onClose;
-    private final Snapshot snapshot;
-    private final ReadOptions options;
 
-    RowSnapshot(RocksDB db, BaseLayer base, Function<RocksDBException, StorageException> failure, Runnable onClose) {
-        this.failure = failure;
-        this.db = db;
+    RowSnapshot(
+            RocksSnapshot rocks,
+            BaseLayer base,
+            Packing packing,
+            Function<RocksDBException, StorageException> failure,
+            Runnable onClose) {
+        this.rocks = rocks;
         this.base = base;
+        this.packing = packing;
+        this.failure = failure;
         this.onClose = onClose;
-        snapshot = db.getSnapshot();
-        options = new ReadOptions().setSnapshot(snapshot);
     }
 
     public byte @Nullable [] get(byte[] key, ValueReader values) {
         try {
-            byte[] stored = values.read(target -> db.get(options, key, target));
+            byte[] stored = stored(key, values);
             return stored == null ? base.get(key) : stored.length == 0 ? null : stored;
         } catch (RocksDBException e) {
             throw failure.apply(e);
         }
+    }
+
+    private byte @Nullable [] stored(byte[] key, ValueReader values) throws RocksDBException {
+        int prefixBytes = packing.prefixBytes(key);
+        if (prefixBytes != Packing.UNPACKED) {
+            byte[] prefix = Arrays.copyOf(key, prefixBytes);
+            byte[] pack = rocks.get(prefix, values);
+            if (pack == null || !Pack.isLoose(pack)) {
+                return pack == null ? null : new Pack(prefix, pack).find(Span.of(key));
+            }
+        }
+        return rocks.get(key, values);
     }
 
     /** Reads a range in key order. */
@@ -65,26 +75,37 @@ public final class RowSnapshot implements AutoCloseable {
     }
 
     private Optional<byte[]> lastStoredKey(KeyRange range) {
-        try (Slice start = new Slice(range.from());
-                Slice end = new Slice(range.to());
-                ReadOptions bounded = optionsFor(range, end).setIterateLowerBound(start);
-                RocksIterator iterator = db.newIterator(bounded)) {
-            iterator.seekToLast();
-            iterator.status();
-            return iterator.isValid() ? Optional.of(iterator.key()) : Optional.empty();
+        try (RocksSnapshot.Iterator iterator = rocks.iterate(range, options -> options)) {
+            return Optional.ofNullable(iterator.last())
+                    .map(key -> key.length == packing.prefixBytes(key) ? KeyRange.afterAllWith(key) : key);
         } catch (RocksDBException e) {
             throw failure.apply(e);
         }
     }
 
-    /** Whether one seek shows that the range holds nothing. It gives up rather than wade through deleted keys. */
+    /** Whether it is cheap to show that the range holds nothing. */
     public boolean isSurelyEmpty(KeyRange range) {
-        try (Slice end = new Slice(range.to());
-                ReadOptions bounded = optionsFor(range, end).setMaxSkippableInternalKeys(100);
-                RocksIterator iterator = db.newIterator(bounded)) {
-            iterator.seek(range.from());
-            iterator.status();
-            return !iterator.isValid() && base.scan(range) == null;
+        return storesNothing(range) && base.scan(range) == null;
+    }
+
+    /** The same without the base rows. It gives up rather than wade through deleted keys. */
+    boolean storesNothing(KeyRange range) {
+        try {
+            int prefixBytes = packing.prefixBytes(range.from());
+            if (prefixBytes != Packing.UNPACKED && range.from().length > prefixBytes) {
+                byte[] prefix = Arrays.copyOf(range.from(), prefixBytes);
+                byte[] pack = rocks.get(prefix, ValueReader.unbounded());
+                if (pack != null && new Pack(prefix, pack).skipTo(Span.of(range.from()))) {
+                    return false;
+                }
+                if (range.hasOnePrefix(prefixBytes) && (pack == null || !Pack.isLoose(pack))) {
+                    return true;
+                }
+            }
+            try (RocksSnapshot.Iterator iterator =
+                    rocks.iterate(range, options -> options.setMaxSkippableInternalKeys(100))) {
+                return iterator.first() == null;
+            }
         } catch (RocksDBException gaveUp) {
             return false;
         }
@@ -92,34 +113,19 @@ public final class RowSnapshot implements AutoCloseable {
 
     /** The keys at which files begin, in order. They cut the data into parts of similar size. */
     public List<byte[]> fileStarts() {
-        return db.getLiveFilesMetaData().stream()
-                .map(LiveFileMetaData::smallestKey)
-                .sorted(Arrays::compareUnsigned)
-                .toList();
+        return rocks.fileStarts();
     }
 
     @Override
     public void close() {
-        options.close();
-        db.releaseSnapshot(snapshot);
+        rocks.close();
         onClose.run();
-    }
-
-    /** A range within one prefix lets the bloom filters skip the files that lack it. */
-    private ReadOptions optionsFor(KeyRange range, Slice end) {
-        return new ReadOptions()
-                .setSnapshot(snapshot)
-                .setIterateUpperBound(end)
-                .setTotalOrderSeek(!range.hasOnePrefix(RowStore.PREFIX_BYTES));
     }
 
     /** Stands before the first key until {@link #next} is called. */
     public final class Cursor implements AutoCloseable {
-        private final ValueReader values;
-        private final Slice end;
-        private final ReadOptions bounded;
-        private final RocksIterator iterator;
-        private byte @Nullable [] start;
+        private final StoredCursor stored;
+        private boolean started;
         /** Each of these two stands at its least key that has not been passed, and is null at its end. */
         private BaseLayer.@Nullable Cursor baseRows;
 
@@ -130,26 +136,26 @@ public final class RowSnapshot implements AutoCloseable {
         private byte @Nullable [] storedValue;
 
         private Cursor(KeyRange range, boolean cache, BaseLayer.@Nullable Cursor baseRows, ValueReader values) {
-            this.values = values;
             this.baseRows = baseRows;
-            start = range.from();
-            end = new Slice(range.to());
-            bounded = optionsFor(range, end).setFillCache(cache);
-            iterator = db.newIterator(bounded);
+            stored = new StoredCursor(rocks, range, packing.prefixBytes(range.from()), cache, values);
         }
 
         public boolean next() {
-            do {
-                step();
-                if (storedKey == null && baseRows == null) {
-                    return false;
-                }
-                order = baseRows == null
-                        ? -1
-                        : storedKey == null ? 1 : Arrays.compareUnsigned(storedKey, baseRows.key());
-                storedValue = order <= 0 ? readStoredValue() : null;
-            } while (storedValue != null && storedValue.length == 0);
-            return true;
+            try {
+                do {
+                    step();
+                    if (storedKey == null && baseRows == null) {
+                        return false;
+                    }
+                    order = baseRows == null
+                            ? -1
+                            : storedKey == null ? 1 : Arrays.compareUnsigned(storedKey, baseRows.key());
+                    storedValue = order <= 0 ? stored.value() : null;
+                } while (storedValue != null && storedValue.length == 0);
+                return true;
+            } catch (RocksDBException e) {
+                throw failure.apply(e);
+            }
         }
 
         public byte[] key() {
@@ -164,47 +170,23 @@ public final class RowSnapshot implements AutoCloseable {
                     : Objects.requireNonNull(baseRows).value();
         }
 
-        private void step() {
-            if (start != null) {
-                iterator.seek(start);
-                start = null;
-                readStoredKey();
+        private void step() throws RocksDBException {
+            if (!started) {
+                started = true;
+                storedKey = stored.next();
                 return;
             }
             if (order >= 0 && baseRows != null) {
                 baseRows = baseRows.next();
             }
             if (order <= 0 && storedKey != null) {
-                iterator.next();
-                readStoredKey();
-            }
-        }
-
-        private byte @Nullable [] readStoredValue() {
-            try {
-                return values.read(iterator::value);
-            } catch (RocksDBException e) {
-                throw failure.apply(e);
-            }
-        }
-
-        private void readStoredKey() {
-            storedKey = iterator.isValid() ? iterator.key() : null;
-            if (storedKey == null) {
-                try {
-                    // A damaged block ends the iteration too, and must not pass for the end of the range.
-                    iterator.status();
-                } catch (RocksDBException e) {
-                    throw failure.apply(e);
-                }
+                storedKey = stored.next();
             }
         }
 
         @Override
         public void close() {
-            iterator.close();
-            bounded.close();
-            end.close();
+            stored.close();
         }
     }
 }

@@ -61,7 +61,7 @@ public final class Sweeper {
 
     /** The caller holds the write lock. */
     public void add(Chore chore) {
-        RowBatch batch = store.batch(0);
+        RowBatch batch = store.batch();
         batch.put(keyOf(chore), Span.of(Json.bytes(chore)));
         store.write(batch);
         chores.put(chore.id(), chore);
@@ -91,7 +91,7 @@ public final class Sweeper {
             }
         }
         locked(() -> {
-            RowBatch batch = store.batch(0);
+            RowBatch batch = store.batch();
             batch.delete(keyOf(chore));
             store.write(batch);
             chores.remove(chore.id());
@@ -101,7 +101,7 @@ public final class Sweeper {
     }
 
     private void drop(KeyRange range) {
-        locked(() -> store.deleteRange(range));
+        locked(() -> store.drop(range));
         if (store.approximateBytes(range) > SLICE_BYTES) {
             store.compact(range);
         }
@@ -139,7 +139,7 @@ public final class Sweeper {
     }
 
     private KeyRange resolve(Chore chore, KeyRange range) {
-        RowBatch batch = store.batch(0);
+        RowBatch batch = store.batch();
         byte[] resumeAt = range.to();
         try (RowSnapshot now = store.snapshot();
                 RowSnapshot.Cursor cursor = now.scanStored(range)) {

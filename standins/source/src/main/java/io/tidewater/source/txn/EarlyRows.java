@@ -34,9 +34,13 @@ final class EarlyRows {
                     .toList();
         }
 
-        /** Call it once the commit is queued, and before its locks are released. */
-        void show() {
+        /**
+         * Call it before the commit's locks are released. It is queued in the same step: were it applied first, a scan
+         * could lay an earlier commit's row over its newer one.
+         */
+        void show(Runnable enqueue) {
             synchronized (EarlyRows.this) {
+                enqueue.run();
                 own.forEach(row -> rows.put(row.change().key(), row));
                 shown++;
             }

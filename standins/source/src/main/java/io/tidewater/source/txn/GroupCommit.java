@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class GroupCommit {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
     /** An entry passes through several threads, and on a busy machine each may have to wait for a core. */
-    private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+    private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
     private static final int BLOCK_BYTES = 96 << 10;
     private static final int ENTRY_BYTES = 8 << 20;
@@ -41,13 +41,16 @@ final class GroupCommit {
     static final class Submission {
         private final LogRecord record;
         private final int bytes;
+        private final long committedRows;
         private final Span changes;
         private final CompletableFuture<Long> done = new CompletableFuture<>();
         private final long sender = Thread.currentThread().threadId();
         private @Nullable Block ownBlock;
         private boolean sharesRows;
 
-        Submission(LogRecord record, Span changes) {
+        /** @param committedRows all the changed rows of the transaction, if this record commits it */
+        Submission(LogRecord record, Span changes, long committedRows) {
+            this.committedRows = committedRows;
             this.record = record;
             bytes = changes.length();
             ownBlock = bytes >= BLOCK_BYTES ? Block.of(List.of(record), List.of(changes)) : null;
@@ -62,6 +65,7 @@ final class GroupCommit {
     }
 
     private final CommitLog log;
+    private final Unapplied unapplied;
     private final Function<List<Block>, Entry> entryOf;
     private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();
     private final Map<Long, CompletableFuture<Long>> inFlight = new ConcurrentHashMap<>();
@@ -73,7 +77,8 @@ final class GroupCommit {
     private volatile boolean entryWanted;
     private volatile boolean stopped;
 
-    GroupCommit(CommitLog log, Function<List<Block>, Entry> entryOf) {
+    GroupCommit(CommitLog log, Unapplied unapplied, Function<List<Block>, Entry> entryOf) {
+        this.unapplied = unapplied;
         this.log = log;
         this.entryOf = entryOf;
     }
@@ -176,6 +181,8 @@ final class GroupCommit {
         }
         // Blocks are applied side by side, so those that share rows go into the first, in their order.
         group.sort(Comparator.comparing(waiting -> !waiting.sharesRows));
+        unapplied.committing(
+                group.stream().mapToLong(each -> each.committedRows).sum());
         CompletableFuture<Long> applied = new CompletableFuture<>();
         long number = entriesSent++;
         inFlight.put(number, applied);
@@ -225,7 +232,11 @@ final class GroupCommit {
         if (positionBefore != null) {
             long position = positionBefore;
             for (Submission waiting : group) {
-                waiting.done.complete(waiting.record instanceof LogRecord.Commit ? ++position : 0);
+                boolean commits = waiting.record instanceof LogRecord.Commit;
+                if (commits) {
+                    unapplied.committed(++position, waiting.committedRows);
+                }
+                waiting.done.complete(commits ? position : 0);
             }
             return;
         }

@@ -37,7 +37,7 @@ final class KeyCeilings {
 
     void raise(KeyRange written) {
         AtomicReference<byte[]> ceiling = byStorage.get(Ints.fromByteArray(written.from()));
-        if (ceiling != null) {
+        if (ceiling != null && Arrays.compareUnsigned(ceiling.get(), written.to()) < 0) {
             ceiling.accumulateAndGet(written.to(), (a, b) -> Arrays.compareUnsigned(a, b) >= 0 ? a : b);
         }
     }

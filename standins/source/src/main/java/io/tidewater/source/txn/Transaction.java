@@ -297,7 +297,7 @@ public final class Transaction {
         }
         List<KeyRange> written = writes.spans();
         LogRecord chunk = writes.chunkRecord(id);
-        GroupCommit.Submission submission = new GroupCommit.Submission(chunk, writes.drain(true));
+        GroupCommit.Submission submission = new GroupCommit.Submission(chunk, writes.drain(true), 0);
         try {
             transactionManager.groupCommit.submit(submission);
             written.forEach(transactionManager.ceilings::raise);
@@ -326,13 +326,12 @@ public final class Transaction {
                     ? transactionManager.earlyRows.new Commit(writes.latest())
                     : null;
             Span changes = writes.drain(false);
-            var submission = new GroupCommit.Submission(new LogRecord.Commit(id, writes.digest(), ddl), changes);
+            var submission =
+                    new GroupCommit.Submission(new LogRecord.Commit(id, writes.digest(), ddl), changes, changedRows);
             if (moves != null) {
                 transactionManager.keyMoves.add(moves);
             }
-            transactionManager.unapplied.committing(changedRows);
             long position = log(submission, early, written);
-            transactionManager.unapplied.committed(position, changedRows);
             ddl.deadStorage().forEach(transactionManager.ceilings::forget);
             // A new table may have been given base rows.
             ddl.defined().forEach(table -> transactionManager.ceilings.forget(table.storageId()));
@@ -349,8 +348,7 @@ public final class Transaction {
     private long log(GroupCommit.Submission submission, EarlyRows.@Nullable Commit early, List<KeyRange> written) {
         try {
             if (early != null && submission.tryShareRows()) {
-                transactionManager.groupCommit.enqueue(submission);
-                early.show();
+                early.show(() -> transactionManager.groupCommit.enqueue(submission));
                 releaseRows();
             } else {
                 earlyReads.awaitWriters();
@@ -372,7 +370,8 @@ public final class Transaction {
         }
         try {
             if (id != LogRecord.UNCHUNKED) {
-                transactionManager.groupCommit.submit(new GroupCommit.Submission(new LogRecord.Abort(id), Span.EMPTY));
+                transactionManager.groupCommit.submit(
+                        new GroupCommit.Submission(new LogRecord.Abort(id), Span.EMPTY, 0));
             }
         } catch (PgException leadershipIsOver) {
             // The next takeover rolls it back.

@@ -1,6 +1,7 @@
 package io.tidewater.source.txn;
 
 import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.source.commitlog.Block;
@@ -27,8 +28,8 @@ public final class TransactionManager {
     /** Far above the limit on connections, each of which has one record in flight at most. */
     private static final long MAX_CHUNKS_PER_ENTRY = 1 << 20;
 
-    private static final int HISTORY_CHECK_POLLS = 40;
-    private static final Duration HISTORY_CHECK_PAUSE = Duration.ofMillis(25);
+    private static final RetryPolicy UNTIL_HISTORY_CHECKED =
+            RetryPolicy.every(Duration.ofMillis(25)).atMost(41);
 
     final Replica replica;
     final Bounds bounds;
@@ -64,7 +65,7 @@ public final class TransactionManager {
         lastTransactionId = new AtomicLong(replica.state().index() * MAX_CHUNKS_PER_ENTRY);
         lastBirth = new AtomicInteger(environment.random().nextInt());
         unapplied = new Unapplied(replica.state().head().position(), replica.pendingRows(), bounds.maxPendingRows());
-        groupCommit = new GroupCommit(log, this::entryOf);
+        groupCommit = new GroupCommit(log, unapplied, this::entryOf);
         groupCommit.start();
     }
 
@@ -100,6 +101,10 @@ public final class TransactionManager {
         if (published.getAndAccumulate(position, Math::max) < position) {
             groupCommit.requestEntry();
         }
+    }
+
+    public long published() {
+        return published.get();
     }
 
     /** Apply has not reached so many of the rows up to this position. The log passes that on to the next leader. */
@@ -139,10 +144,7 @@ public final class TransactionManager {
 
     void admitWrite() {
         // The check takes a few requests to the store, which a client that has just found the leader should not notice.
-        for (int i = 0; i < HISTORY_CHECK_POLLS && !log.matchesMetalog() && !isOver(); i++) {
-            environment.sleep(HISTORY_CHECK_PAUSE);
-        }
-        if (!log.matchesMetalog()) {
+        if (!UNTIL_HISTORY_CHECKED.poll(environment, log::matchesMetalog, matches -> matches || isOver())) {
             throw new PgException(
                             SqlState.CANNOT_CONNECT_NOW,
                             "the source takes no writes until it has checked its history against the mirror")

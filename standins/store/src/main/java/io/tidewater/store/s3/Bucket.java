@@ -15,17 +15,37 @@ import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** The store's one bucket: names from the namespace, joined to bytes from the nodes. */
-public record Bucket(String name, NamespaceClient namespace, Copies copies, Peers peers, Environment environment) {
+/**
+ * The store's one bucket: names from the namespace, joined to bytes from the nodes.
+ *
+ * @param addresses of the nodes' S3 ports, by their names
+ */
+public record Bucket(
+        String name,
+        NamespaceClient namespace,
+        Copies copies,
+        Peers peers,
+        Map<String, String> addresses,
+        Environment environment) {
     Optional<StoredObject> find(String key, Duration slack) throws IOException {
         return namespace.lookup(key, slack);
     }
 
     Query.Listing list(Query.ListKeys query) throws IOException {
         return namespace.list(query);
+    }
+
+    String holderAddresses(StoredObject object) {
+        return object.holders().stream()
+                .map(addresses::get)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(","));
     }
 
     void read(StoredObject object, ByteRange range, ByteSink sink) throws IOException {

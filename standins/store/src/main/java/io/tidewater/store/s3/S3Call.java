@@ -1,5 +1,6 @@
 package io.tidewater.store.s3;
 
+import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.store.blob.ByteSink;
 import io.tidewater.store.blob.HttpBytes;
 import io.tidewater.store.blob.Progress;
@@ -143,6 +144,7 @@ final class S3Call {
             response.setStatus(HttpStatus.PARTIAL_CONTENT_206);
             String span = "bytes " + range.from() + "-" + (range.to() - 1) + "/" + object.size();
             response.getHeaders().put(HttpHeader.CONTENT_RANGE, span);
+            response.getHeaders().put(S3ObjectStore.HOLDERS, bucket.holderAddresses(object));
         }
         if (request.method().equals("GET")) {
             ByteSink client = HttpBytes.sink(response);

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.tidewater.bench.dashboard.Analysts.Answer;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Ledger;
-import io.tidewater.bench.kestrel.Population;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -15,16 +14,16 @@ import java.util.stream.IntStream;
 public final class AnswerChecker {
     private final Ledger ledger;
     private final Facts facts;
-    private final int booked;
+    private final Sums atStart;
     private final Consumer<String> violations;
     private final int[] ticketsByPosition;
     private int replayed;
 
-    public AnswerChecker(Facts facts, Population population, Ledger ledger, Consumer<String> violations) {
+    public AnswerChecker(Facts facts, Sums atStart, Ledger ledger, Consumer<String> violations) {
         this.ledger = ledger;
         this.violations = violations;
         this.facts = facts;
-        booked = population.size();
+        this.atStart = atStart;
         ticketsByPosition = IntStream.range(0, ledger.size())
                 .parallel()
                 .filter(ledger::committed)
@@ -39,7 +38,8 @@ public final class AnswerChecker {
         var touched = new BitSet();
         IntStream.of(ticketsByPosition)
                 .forEach(ticket -> touched.set(ledger.commit(ticket).shipment()));
-        var model = new Model(facts, booked, new Shortlist(facts, touched, Lists.transform(answers, Answer::question)));
+        var model =
+                new Model(facts, atStart, new Shortlist(facts, touched, Lists.transform(answers, Answer::question)));
         for (Answer answer : answers.stream()
                 .sorted(Comparator.comparingLong(Answer::position))
                 .toList()) {

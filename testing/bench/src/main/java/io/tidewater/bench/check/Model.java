@@ -31,8 +31,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Kestrel's shipments, answering by brute force. It shares no code with the mirror. One pass over the history gives it
- * {@link Sums} of everything, and the shipments of a {@link Shortlist}, which are all that it holds.
+ * Kestrel's shipments, answering by brute force. It shares no code with the mirror. It holds only
+ * {@link Sums} of everything, and the shipments of a {@link Shortlist}.
  */
 final class Model {
     private final Facts facts;
@@ -41,22 +41,12 @@ final class Model {
     /** Null for one that does not exist. */
     private final @Nullable Shipment[] shipments;
 
-    /** @param booked how many shipments there are by the end of the run */
-    Model(Facts facts, int booked, Shortlist shortlist) {
+    /** @param sums those of the start, which it takes over */
+    Model(Facts facts, Sums sums, Shortlist shortlist) {
         this.facts = facts;
-        sums = new Sums(facts, booked);
+        this.sums = sums;
         int history = facts.startShipments();
-        IntStream.range(0, Math.ceilDiv(history, Sums.BLOCK)).parallel().forEach(block -> {
-            List<Shipment> starting = IntStream.range(
-                            block * Sums.BLOCK, (int) Math.min(history, (block + 1L) * Sums.BLOCK))
-                    .mapToObj(facts::atStart)
-                    .filter(Objects::nonNull)
-                    .toList();
-            var part = new Sums(facts, booked);
-            starting.forEach(shipment -> part.add(shipment, 1));
-            sums.addAll(part);
-            shortlist.add(shortlist.among(starting));
-        });
+        Sums.forEachBlock(facts, starting -> shortlist.add(shortlist.among(starting)));
         numbers = shortlist.numbers();
         shipments = new Shipment[numbers.length];
         IntStream.range(0, numbers.length)

@@ -8,12 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Counts and sums over all shipments, which are too many to go through for each answer. */
 public final class Sums {
     /** The totals are kept for each block of so many shipments. */
     static final int BLOCK = 1 << 20;
+
+    private static final int BLOCKS = Math.ceilDiv(Integer.MAX_VALUE, BLOCK);
 
     private static final long DAY = Micros.of(Duration.ofDays(1));
     /** The history's, and as many again for the run. */
@@ -56,12 +59,35 @@ public final class Sums {
     private final Tally invoicesByBlock;
     private final Tally linesByBlock;
 
-    Sums(Facts facts, int shipments) {
+    private Sums(Facts facts) {
         this.facts = facts;
         firstDay = dayOf(facts.historicTime(0));
         Facts.REGIONS.forEach(region -> revenueByDay.put(region, new Tally(DAYS)));
-        invoicesByBlock = new Tally(Math.ceilDiv(shipments, BLOCK));
-        linesByBlock = new Tally(blocks());
+        invoicesByBlock = new Tally(BLOCKS);
+        linesByBlock = new Tally(BLOCKS);
+    }
+
+    /** Of the starting shipments. At full size it takes minutes on all cores. */
+    public static Sums atStart(Facts facts) {
+        var sums = new Sums(facts);
+        forEachBlock(facts, starting -> {
+            var part = new Sums(facts);
+            starting.forEach(shipment -> part.add(shipment, 1));
+            sums.addAll(part);
+        });
+        return sums;
+    }
+
+    /** Hands over the starting shipments, on many threads. */
+    static void forEachBlock(Facts facts, Consumer<List<Shipment>> reader) {
+        int history = facts.startShipments();
+        IntStream.range(0, Math.ceilDiv(history, BLOCK))
+                .parallel()
+                .forEach(block ->
+                        reader.accept(IntStream.range(block * BLOCK, (int) Math.min(history, (block + 1L) * BLOCK))
+                                .mapToObj(facts::atStart)
+                                .filter(Objects::nonNull)
+                                .toList()));
     }
 
     /** The midnight before a time, in UTC. */
@@ -86,7 +112,7 @@ public final class Sums {
         linesByBlock.add(number / BLOCK, times * lines, times * subtotal);
     }
 
-    synchronized void addAll(Sums other) {
+    private synchronized void addAll(Sums other) {
         revenueByDay.forEach((region, days) -> days.addAll(other.revenue(region)));
         linesByWeight.addAll(other.linesByWeight);
         invoicesByBlock.addAll(other.invoicesByBlock);
@@ -103,10 +129,6 @@ public final class Sums {
 
     List<Object> linesWeighing(int least, int most) {
         return List.of(linesByWeight.count(least, most + 1), linesByWeight.sum(least, most + 1));
-    }
-
-    int blocks() {
-        return invoicesByBlock.counts.length;
     }
 
     /** In some blocks: the shipments, the line items and their amounts, and the invoices and their subtotals. */

@@ -1,54 +1,83 @@
 package io.tidewater.bench.check;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Sql;
 import io.tidewater.bench.Threads;
 import io.tidewater.bench.kestrel.Facts;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
  * Shows that every commit is in the mirror once, as far as counts and sums can tell. It asks all query nodes, for a
- * range of keys at a time, so that no read outlasts a short retention.
- *
- * @param position the last commit's, or 0 if the mirror is known to have it
+ * range of keys at a time, so that no read outlasts a short retention. Nothing may be committed meanwhile.
  */
-public record TotalsCheck(Cluster cluster, Facts facts, Sums sums, long position, Consumer<String> violations) {
-    private static final int QUERIES_PER_NODE = 2;
+public final class TotalsCheck {
+    /** With more, a range of a large history would fit the caches, and so be left to one node. */
+    private static final int MOST_RANGES = 16;
+
     private static final int ATTEMPTS = 3;
     private static final String SNAPSHOT_TOO_OLD = "72000";
+    private static final List<String> QUERIES = List.of(
+            "SELECT count(*) FROM shipments",
+            "SELECT count(*), sum(amount) FROM line_items",
+            "SELECT count(*), sum(subtotal) FROM invoices");
 
-    public void run() {
-        if (facts.keyType().equals("int8")) {
-            Threads.forEach(
-                    "check of totals",
-                    QUERIES_PER_NODE * cluster.queryNodes(),
-                    sums.blocks(),
-                    block -> check(block, block + 1));
-        } else {
-            Threads.forEach("check of totals", 1, 1, _ -> check(0, sums.blocks()));
-        }
+    /** Of the blocks of {@link Sums}. */
+    private record Range(int from, int to) {}
+
+    private final Cluster cluster;
+    private final Facts facts;
+    private final int blocks;
+    private final long position;
+    private final Map<Range, List<Object>> answers = new ConcurrentHashMap<>();
+
+    /** @param position the last commit's, or 0 if the mirror is known to have it */
+    public TotalsCheck(Cluster cluster, Facts facts, int shipments, long position) {
+        this.cluster = cluster;
+        this.facts = facts;
+        this.position = position;
+        blocks = Math.ceilDiv(shipments, Sums.BLOCK);
     }
 
-    private void check(int from, int to) throws SQLException {
-        // The outer ranges are open, so that a stray row is counted too.
-        String keys = (from == 0 ? "true" : "shipment_id >= " + facts.key(from * Sums.BLOCK))
-                + (to == sums.blocks() ? "" : " AND shipment_id < " + facts.key(to * Sums.BLOCK));
-        AnswerChecker.compare("The totals where " + keys, ask(keys, from), List.of(sums.totals(from, to)), violations);
+    public void askMirror() {
+        int ranges = facts.keyType().equals("int8") ? Math.min(blocks, MOST_RANGES) : 1;
+        Threads.forEach("check of totals", cluster.queryNodes(), ranges, index -> {
+            var range = new Range(blocks * index / ranges, blocks * (index + 1) / ranges);
+            List<Object> totals = new ArrayList<>();
+            for (String query : QUERIES) {
+                totals.addAll(Iterables.getOnlyElement(ask(query + " WHERE " + keys(range), index)));
+            }
+            answers.put(range, totals);
+        });
     }
 
-    private List<List<Object>> ask(String keys, int node) throws SQLException {
+    /** Call it after {@link #askMirror}. */
+    public void compareWith(Sums sums, Consumer<String> violations) {
+        answers.forEach((range, totals) -> AnswerChecker.compare(
+                "The totals where " + keys(range),
+                List.of(totals),
+                List.of(sums.totals(range.from, range.to)),
+                violations));
+    }
+
+    /** The outer ranges are open, so that a stray row is counted too. */
+    private String keys(Range range) {
+        return (range.from == 0 ? "true" : "shipment_id >= " + facts.key(range.from * Sums.BLOCK))
+                + (range.to == blocks ? "" : " AND shipment_id < " + facts.key(range.to * Sums.BLOCK));
+    }
+
+    private List<List<Object>> ask(String query, int node) throws SQLException {
         for (int attempt = 1; ; attempt++) {
             try (Connection live = cluster.mirror("live", node, new Properties())) {
                 Sql.run(live, "SET statement_timeout = '10min'; SET tidewater.min_position = " + position);
-                return Sql.rows(live, """
-                        SELECT s.shipments, l.lines, l.amount, i.invoices, i.amount
-                        FROM (SELECT count(*) AS shipments FROM shipments WHERE %1$s) s,
-                          (SELECT count(*) AS lines, sum(amount) AS amount FROM line_items WHERE %1$s) l,
-                          (SELECT count(*) AS invoices, sum(subtotal) AS amount FROM invoices WHERE %1$s) i""".formatted(keys));
+                return Sql.rows(live, query);
             } catch (SQLException e) {
                 if (attempt == ATTEMPTS || !SNAPSHOT_TOO_OLD.equals(e.getSQLState())) {
                     throw e;

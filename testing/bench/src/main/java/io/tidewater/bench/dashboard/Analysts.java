@@ -11,8 +11,11 @@ public final class Analysts {
     /** Answers kept for the model to check, for each panel and each history query. */
     public static final int SAMPLES = 120;
 
-    /** A query that no node answered has no position. */
-    public record Read(int panel, long due, long ended, OptionalLong position) {}
+    /**
+     * @param position none if no node answered
+     * @param moved whether its analyst lost a connection after it was due
+     */
+    public record Read(int panel, long due, long ended, OptionalLong position, boolean moved) {}
 
     public record Answer(Question question, long position, List<List<Object>> rows) {}
 

@@ -75,6 +75,7 @@ public final class LocalCrowd implements Crowd {
     private final class Analyst {
         private final RandomGenerator random;
         private int preferredNode;
+        private long movedAt = Long.MIN_VALUE;
         private @Nullable Connection live;
 
         Analyst(int number) {
@@ -88,13 +89,14 @@ public final class LocalCrowd implements Crowd {
             for (; !stopped; turn++, due += Micros.SECOND) {
                 Micros.sleepUntil(due);
                 int panel = turn % Question.PANELS + 1;
-                OptionalLong position =
-                        ask(Question.draw(panel, clock.at(due), workload, booked.getAsInt(), random), panel);
-                readings.record(new Read(panel, due, Micros.now(), position));
+                // A late panel still asks about the last 10 s, and not about all the time since it was due as well.
+                long asked = clock.at(Micros.now());
+                OptionalLong position = ask(Question.draw(panel, asked, workload, booked.getAsInt(), random), panel);
+                readings.record(new Read(panel, due, Micros.now(), position, due < movedAt));
             }
             // One that has fallen behind still owes these. They have waited this long at least, and have seen nothing.
             for (long now = Micros.now(); due < now; turn++, due += Micros.SECOND) {
-                readings.record(new Read(turn % Question.PANELS + 1, due, now, OptionalLong.of(0)));
+                readings.record(new Read(turn % Question.PANELS + 1, due, now, OptionalLong.of(0), due < movedAt));
             }
             Sql.abandon(live);
         }
@@ -110,6 +112,7 @@ public final class LocalCrowd implements Crowd {
                     Sql.abandon(live);
                     live = null;
                     preferredNode++;
+                    movedAt = Micros.now();
                 }
             }
             return OptionalLong.empty();

@@ -122,7 +122,8 @@ public final class RemoteCrowd implements Crowd {
             line.send(order);
             Order.News news = line.receive(Order.News.class);
             for (Read read : news.reads()) {
-                readings.record(new Read(read.panel(), read.due() - offset, read.ended() - offset, read.position()));
+                readings.record(new Read(
+                        read.panel(), read.due() - offset, read.ended() - offset, read.position(), read.moved()));
                 read.position().ifPresent(readings::reached);
             }
             news.violations().forEach(readings::violation);

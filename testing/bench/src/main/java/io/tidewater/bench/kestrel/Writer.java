@@ -5,34 +5,64 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** One connection to the source. It sends each commit as one pipelined round trip of prepared statements. */
+/**
+ * One connection to the source. It sends each commit as one pipelined round trip of prepared statements.
+ *
+ * <p>The driver keeps them prepared. Keeping their objects too would put each commit's values into old arrays, which the
+ * collector would have to scan.
+ */
 final class Writer {
     private static final int OTHER_ROW_IDS = 200_000;
 
-    private final Connection source;
-    private final Facts facts;
-    private final String ending;
-    private final @Nullable PreparedStatement[] bookingsByLines = new PreparedStatement[Facts.MAX_LINES + 1];
-    private final PreparedStatement amendment;
-    private final PreparedStatement cancellation;
+    /** The SQL, which all writers share. */
+    static final class Statements {
+        private final List<String> bookingsByLines;
+        private final String amendment;
+        private final String cancellation;
 
-    Writer(Connection source, Facts facts, boolean builtInSource) throws SQLException {
-        this.source = source;
-        this.facts = facts;
-        // The driver then puts BEGIN in front of whatever comes first.
-        source.setAutoCommit(false);
-        ending = "; COMMIT; " + positionQuery(builtInSource);
-        amendment = source.prepareStatement("""
+        Statements(boolean builtInSource) {
+            String ending = "; COMMIT; " + positionQuery(builtInSource);
+            bookingsByLines = IntStream.rangeClosed(0, Facts.MAX_LINES)
+                    .mapToObj(lines -> String.join(
+                                    "; ",
+                                    insert("shipments", 1, KestrelSchema.SHIPMENT_COLUMNS),
+                                    insert("line_items", lines, KestrelSchema.LINE_COLUMNS),
+                                    insert("invoices", 1, KestrelSchema.INVOICE_COLUMNS))
+                            + ending)
+                    .toList();
+            amendment = """
                 UPDATE shipments SET status = ?, updated_at = ? WHERE shipment_id = ?;
                 UPDATE line_items SET amount = amount + ?, updated_at = ? WHERE shipment_id = ?;
-                UPDATE invoices SET subtotal = subtotal + ?, total = total + ?, updated_at = ? WHERE shipment_id = ?""" + ending);
-        cancellation = source.prepareStatement("""
+                UPDATE invoices SET subtotal = subtotal + ?, total = total + ?, updated_at = ? WHERE shipment_id = ?""" + ending;
+            cancellation = """
                 DELETE FROM shipments WHERE shipment_id = ?;
                 DELETE FROM line_items WHERE shipment_id = ?;
-                DELETE FROM invoices WHERE shipment_id = ?""" + ending);
+                DELETE FROM invoices WHERE shipment_id = ?""" + ending;
+        }
+
+        private String of(Commit commit, int lines) {
+            return switch (commit.kind()) {
+                case BOOK -> bookingsByLines.get(lines);
+                case AMEND -> amendment;
+                case CANCEL -> cancellation;
+            };
+        }
+    }
+
+    private final Connection source;
+    private final Facts facts;
+    private final Statements statements;
+
+    Writer(Connection source, Facts facts, Statements statements) throws SQLException {
+        this.source = source;
+        this.facts = facts;
+        this.statements = statements;
+        // The driver then puts BEGIN in front of whatever comes first.
+        source.setAutoCommit(false);
     }
 
     /** For PostgreSQL it gives a position at or soon after the commit's. */
@@ -62,38 +92,32 @@ final class Writer {
 
     /** Returns the commit's position. */
     long send(Commit commit) throws SQLException {
-        PreparedStatement statement = bind(commit);
-        long changed = 0;
-        for (boolean hasRows = statement.execute(); !hasRows; hasRows = statement.getMoreResults()) {
-            changed += statement.getUpdateCount();
-        }
-        // Otherwise each connection's statements keep their last values alive, and every collection copies millions of
-        // them.
-        statement.clearParameters();
-        if (changed != facts.lines(commit.shipment()) + 2L) {
-            throw new IllegalStateException("The source changed %d rows for %s".formatted(changed, commit));
-        }
-        try (ResultSet position = statement.getResultSet()) {
-            position.next();
-            return position.getLong(1);
+        int lines = facts.lines(commit.shipment());
+        try (PreparedStatement statement = source.prepareStatement(statements.of(commit, lines))) {
+            bind(new Parameters(statement), commit, lines);
+            long changed = 0;
+            for (boolean hasRows = statement.execute(); !hasRows; hasRows = statement.getMoreResults()) {
+                changed += statement.getUpdateCount();
+            }
+            if (changed != lines + 2L) {
+                throw new IllegalStateException("The source changed %d rows for %s".formatted(changed, commit));
+            }
+            try (ResultSet position = statement.getResultSet()) {
+                position.next();
+                return position.getLong(1);
+            }
         }
     }
 
-    private PreparedStatement bind(Commit commit) throws SQLException {
-        int lines = facts.lines(commit.shipment());
+    private void bind(Parameters all, Commit commit, int lines) throws SQLException {
         Object key = facts.key(commit.shipment());
-        return switch (commit.kind()) {
-            case BOOK -> {
-                PreparedStatement booking = booking(lines);
-                var all = new Parameters(booking);
+        switch (commit.kind()) {
+            case BOOK ->
                 KestrelSchema.booking(
                         all, all, all, facts, Shipment.booked(commit.shipment(), commit.status(), commit.time()));
-                yield booking;
-            }
             case AMEND -> {
                 long added = (long) commit.surcharge() * lines;
-                new Parameters(amendment)
-                        .text(commit.status().text())
+                all.text(commit.status().text())
                         .time(commit.time())
                         .key(key)
                         .hundredths(commit.surcharge())
@@ -103,27 +127,9 @@ final class Writer {
                         .hundredths(added)
                         .time(commit.time())
                         .key(key);
-                yield amendment;
             }
-            case CANCEL -> {
-                new Parameters(cancellation).key(key).key(key).key(key);
-                yield cancellation;
-            }
-        };
-    }
-
-    private PreparedStatement booking(int lines) throws SQLException {
-        PreparedStatement booking = bookingsByLines[lines];
-        if (booking == null) {
-            booking = source.prepareStatement(String.join(
-                            "; ",
-                            insert("shipments", 1, KestrelSchema.SHIPMENT_COLUMNS),
-                            insert("line_items", lines, KestrelSchema.LINE_COLUMNS),
-                            insert("invoices", 1, KestrelSchema.INVOICE_COLUMNS))
-                    + ending);
-            bookingsByLines[lines] = booking;
+            case CANCEL -> all.key(key).key(key).key(key);
         }
-        return booking;
     }
 
     private static String insert(String table, int rows, int columns) {

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -20,18 +21,22 @@ public final class Writers {
     private static final double OTHER_TABLE_SHARE = 0.1;
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
+    private static final Duration BETWEEN_LOGINS = Duration.ofMillis(5);
+
     private final Cluster cluster;
     private final Workload workload;
     private final Facts facts;
     private final Population population;
     private final Zipf otherTables;
+    private final Writer.Statements statements;
     private final RowClock clock;
     private final Ledger ledger;
     private final Set<Integer> unknown = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> errors = new ConcurrentHashMap<>();
     private final AtomicLong lastPosition = new AtomicLong();
     private final Threads threads;
-    private volatile boolean stopped;
+    private final Dispatcher dispatcher;
+    private final Threads dispatching;
 
     public Writers(Cluster cluster, Workload workload, Facts facts, Population population, long start, RowClock clock) {
         this.clock = clock;
@@ -40,8 +45,16 @@ public final class Writers {
         this.facts = facts;
         this.population = population;
         otherTables = new Zipf(workload.otherTables());
+        statements = new Writer.Statements(cluster.hasBuiltInSource());
         ledger = new Ledger(start, workload.rate(), clock);
+        dispatcher = new Dispatcher(ledger);
+        dispatching = Threads.start("dispatcher", 1, _ -> dispatcher.run());
         threads = Threads.startVirtual("writer", workload.writers(), this::write);
+    }
+
+    /** How long after their start the last of them begins to log in. */
+    public static Duration timeToLogIn(Workload workload) {
+        return BETWEEN_LOGINS.multipliedBy(workload.writers());
     }
 
     public Ledger ledger() {
@@ -63,21 +76,22 @@ public final class Writers {
     }
 
     public void stop() {
-        stopped = true;
+        dispatcher.stop();
+        dispatching.join();
         threads.join();
     }
 
     private void write(int index) {
         var random = new SplittableRandom(workload.seed() + index).split();
         // Logging in is costly, and all at once some would time out.
-        Environment.SYSTEM.sleep(Duration.ofMillis(index));
-        while (!stopped) {
+        Environment.SYSTEM.sleep(BETWEEN_LOGINS.multipliedBy(index));
+        while (!dispatcher.isStopped()) {
             Connection source = null;
             try {
                 source = cluster.source(Sql.impatient(workload.patience()));
-                var writer = new Writer(source, facts, cluster.hasBuiltInSource());
-                while (!stopped) {
-                    offerNext(writer, random);
+                var writer = new Writer(source, facts, statements);
+                for (OptionalInt ticket = dispatcher.take(); ticket.isPresent(); ticket = dispatcher.take()) {
+                    offer(ticket.getAsInt(), writer, random);
                 }
             } catch (SQLException e) {
                 if (errors.merge(String.valueOf(e.getSQLState()), 1L, Long::sum) == 1) {
@@ -90,9 +104,7 @@ public final class Writers {
         }
     }
 
-    private void offerNext(Writer writer, RandomGenerator random) throws SQLException {
-        int ticket = ledger.take();
-        Micros.sleepUntil(ledger.due(ticket));
+    private void offer(int ticket, Writer writer, RandomGenerator random) throws SQLException {
         Commit commit = population.next(random, clock.at(ledger.due(ticket)));
         ledger.offer(ticket, commit);
         try {

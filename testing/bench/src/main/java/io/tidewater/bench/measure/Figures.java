@@ -109,7 +109,7 @@ public final class Figures {
     public List<String> csv(long from, long to) {
         List<String> lines = new ArrayList<>(
                 List.of(
-                        "second,commits,staleness_p99_ms,dashboard_p50_ms,dashboard_p99_ms,pending_rows,store_objects,commit_p99_ms"));
+                        "second,commits,staleness_p99_ms,dashboard_p50_ms,dashboard_p99_ms,pending_rows,store_objects,commit_p99_ms,longest_without_commit_ms,dashboard_max_ms,moved_dashboard_max_ms"));
         for (long start = from; start + Micros.SECOND <= to; start += Micros.SECOND) {
             long stop = start + Micros.SECOND;
             Spread waits = waits(due(start, stop).stream());
@@ -122,7 +122,11 @@ public final class Figures {
                             waits.p99(),
                             Timeline.peak(window, ClusterStatus::pendingRows),
                             Timeline.peak(window, ClusterStatus::storeObjects),
-                            commitTimes(acknowledged(start, stop)).p99())
+                            commitTimes(acknowledged(start, stop)).p99(),
+                            longestGap(lastAcknowledgementBefore(start), stop) / 1000,
+                            waits(due(start, stop).stream().filter(read -> !read.moved()))
+                                    .max(),
+                            waits(due(start, stop).stream().filter(Read::moved)).max())
                     .map(String::valueOf)
                     .collect(Collectors.joining(",")));
         }
@@ -169,6 +173,11 @@ public final class Figures {
             previous = acknowledgements[i];
         }
         return Math.max(longest, to - previous);
+    }
+
+    private long lastAcknowledgementBefore(long time) {
+        int count = acknowledgementsBefore(time);
+        return count == 0 ? time : acknowledgements[count - 1];
     }
 
     private int acknowledgementsBefore(long time) {

@@ -15,6 +15,7 @@ import java.util.Map;
 public record Ramp(Duration step) implements Scenario {
     private static final List<Integer> MULTIPLES = List.of(1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 20, 24, 32);
     private static final double MAX_P99_MS = 1000;
+    private static final double MIN_ANSWERED = 0.95;
     private static final Duration SETTLING = Duration.ofSeconds(3);
 
     @Override
@@ -34,7 +35,9 @@ public record Ramp(Duration step) implements Scenario {
             List<Analysts.Read> reads = run.analysts().reads().stream()
                     .filter(read -> read.ended() >= from)
                     .toList();
-            if (reads.stream().anyMatch(read -> read.position().isEmpty())
+            // A read that is still waiting has not been recorded.
+            if (reads.size() < MIN_ANSWERED * analysts * step.toSeconds()
+                    || reads.stream().anyMatch(read -> read.position().isEmpty())
                     || Figures.waits(reads.stream()).p99() > MAX_P99_MS) {
                 return;
             }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.bench.dashboard.Analysts.Answer;
 import io.tidewater.bench.dashboard.Question;
 import io.tidewater.bench.kestrel.Facts;
-import io.tidewater.bench.kestrel.Population;
 import io.tidewater.bench.kestrel.Status;
 import io.tidewater.bench.kestrel.TestLedger;
 import io.tidewater.bench.kestrel.Workload;
@@ -116,7 +115,7 @@ class AnswerCheckerTest {
 
     private List<String> violations(Answer... answers) {
         List<String> found = new ArrayList<>();
-        new AnswerChecker(facts, new Population(workload), commits.ledger, found::add).check(List.of(answers));
+        new AnswerChecker(facts, Sums.atStart(facts), commits.ledger, found::add).check(List.of(answers));
         return found;
     }
 

@@ -41,8 +41,8 @@ class ShortlistTest {
         var all = new BitSet();
         all.set(0, count);
         var shortlist = new Shortlist(facts, touched, questions);
-        var small = new Model(facts, count, shortlist);
-        var whole = new Model(facts, count, new Shortlist(facts, all, questions));
+        var small = new Model(facts, Sums.atStart(facts), shortlist);
+        var whole = new Model(facts, Sums.atStart(facts), new Shortlist(facts, all, questions));
         assertThat(shortlist.numbers().length).isLessThan(count / 4);
 
         assertSameAnswers(questions, small, whole);

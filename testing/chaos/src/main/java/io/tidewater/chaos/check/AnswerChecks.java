@@ -18,8 +18,7 @@ import java.util.stream.Stream;
 /** Holds every answer against the model at the position that came with it. */
 final class AnswerChecks {
     /** Lost connections, limits, too stale, timed out, cut off and expired. */
-    private static final Pattern MAY_FAIL_WITH =
-            Pattern.compile("08...|53...|55000|57014|57P0[123]|72000|HTTP 410|HTTP 503");
+    private static final Pattern MAY_FAIL_WITH = Pattern.compile("08...|53...|55000|57014|57P0[123]|72000|HTTP 503");
 
     private AnswerChecks() {}
 

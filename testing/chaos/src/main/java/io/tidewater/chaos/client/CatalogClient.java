@@ -30,7 +30,7 @@ final class CatalogClient implements AutoCloseable {
 
     /** A request that got no answer, or an error. */
     static final class Failure extends RuntimeException {
-        /** The HTTP status, or the SQLSTATE of a lost connection. */
+        /** The HTTP status, or the SQLSTATE of a lost connection or an expired position. */
         final String code;
 
         Failure(String code, String message) {
@@ -55,7 +55,7 @@ final class CatalogClient implements AutoCloseable {
 
     /** Returns the prefix under which all tables are at one position. */
     String connect() {
-        return ask("/v1/config").at("/overrides/prefix").asText();
+        return ask("/v1/config?warehouse=pinned").at("/overrides/prefix").asText();
     }
 
     Table load(String prefix, String name) {
@@ -81,7 +81,8 @@ final class CatalogClient implements AutoCloseable {
             throw new Failure("08006", String.valueOf(e.getCause()));
         }
         if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-            throw new Failure("HTTP " + response.statusCode(), new String(response.body(), StandardCharsets.UTF_8));
+            String error = new String(response.body(), StandardCharsets.UTF_8);
+            throw new Failure(error.contains("VersionExpired") ? "72000" : "HTTP " + response.statusCode(), error);
         }
         return response.body();
     }

@@ -67,7 +67,7 @@ public sealed interface Event {
     /** What a panel showed. Its position is also recorded as a {@link Read} without answers. */
     record Shown(Read read, Panel panel, Digest digest) implements Event {}
 
-    /** @param sqlState or from the Iceberg catalog an HTTP status, as in {@code HTTP 410} */
+    /** @param sqlState or from the Iceberg catalog an HTTP status, as in {@code HTTP 503} */
     record FailedRead(long start, long end, String node, String database, String sqlState, String message)
             implements Event {}
 

@@ -51,6 +51,7 @@ public final class Ledger implements ObjectStore {
     private final LongSupplier nanos;
     private MirrorState state = MirrorState.EMPTY;
     private long digest;
+    private long expiredPages;
 
     public Ledger(
             Source source,
@@ -78,6 +79,10 @@ public final class Ledger implements ObjectStore {
         return store.keys();
     }
 
+    public long expiredPages() {
+        return expiredPages;
+    }
+
     /** Of every write so far, with its time and bytes. */
     public long digest() {
         return digest;
@@ -85,7 +90,7 @@ public final class Ledger implements ObjectStore {
 
     /** The objects that a reader of the newest entries may ask for. */
     public Set<String> needed() {
-        Set<String> needed = new TreeSet<>(state.uses().keySet());
+        Set<String> needed = new TreeSet<>(state.objects().toList());
         batches.subList((int) state.compacted().batch().value() + 1, batches.size())
                 .forEach(batch -> needed.addAll(batch.objects()));
         needed.addAll(state.checkpoint().objects());
@@ -239,10 +244,15 @@ public final class Ledger implements ObjectStore {
     }
 
     private void checkExpiry(Feed before, Feed after) {
+        expiredPages += Math.max(0, before.pages().size() - after.pages().size());
         boolean wasDue = before.items().values().stream()
                 .anyMatch(item -> item.step().lastPosition().value()
                                 == after.oldestPosition().value() - 1
                         && item.appliedMillis() + changesRetentionMillis <= state.clockMillis());
+        wasDue |= before.pages().stream()
+                .anyMatch(page -> page.positions().upperEndpoint()
+                                == after.oldestPosition().value() - 1
+                        && page.appliedMillis() + changesRetentionMillis <= state.clockMillis());
         Promise.TIDY.require(
                 wasDue || after.oldestPosition().equals(before.oldestPosition()),
                 "a feed expires early, up to position %d",

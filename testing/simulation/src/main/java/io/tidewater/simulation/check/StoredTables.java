@@ -97,7 +97,7 @@ public final class StoredTables {
     private void checkFeed(TableState table, Table model, String what) {
         long oldest = table.feed().oldestPosition().value();
         List<List<Long>> changes = new ArrayList<>();
-        table.feed().steps().forEach(step -> {
+        table.feed().steps(this::read).forEach(step -> {
             switch (step) {
                 case Truncation(Commit commit, long sequence) ->
                     changes.add(List.of(commit.position().value(), sequence));

@@ -1,5 +1,7 @@
 package io.tidewater.testkit.fuzz;
 
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Probe;
 import io.tidewater.testkit.fuzz.Phrase.Drawn;
 import io.tidewater.testkit.fuzz.Verdict.Outcome;
 import java.sql.Connection;
@@ -10,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -24,14 +27,16 @@ public record Campaign(String kind, long firstSeed, long queries, int threads) {
     /** Shrinking costs hundreds of queries, so a campaign that finds this many differences only counts the rest. */
     private static final int MAX_SHRUNK = 1500;
 
-    public Report run(Callable<Connection> postgres, Callable<Connection> tidewater)
+    /** @param laterPostgres asked only about a known fault of the first, whose answer does not depend on settings */
+    public Report run(
+            Callable<Connection> postgres, Callable<Connection> tidewater, Function<Probe, Answer> laterPostgres)
             throws InterruptedException, ExecutionException {
         var report = new Report();
         var blocks = new AtomicLong(firstSeed / BLOCK);
         Callable<Void> worker = () -> {
             try (Connection theirs = postgres.call();
                     Connection ours = tidewater.call()) {
-                work(new Judge(theirs, ours), blocks, report);
+                work(new Judge(theirs, ours, laterPostgres), blocks, report);
             }
             return null;
         };

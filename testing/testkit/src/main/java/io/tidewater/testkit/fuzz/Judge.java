@@ -13,11 +13,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Asks both databases, and compares their answers exactly. */
-record Judge(Connection postgres, Connection tidewater) {
+record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> laterPostgres) {
+    /** Version 15 returns rows that fail HAVING when two grouping sets name one column of a subquery under two names. */
+    private static final Pattern KNOWN_FAULT = Pattern.compile("(GROUPING SETS|ROLLUP|CUBE) \\([ab(), ]+ HAVING [ab] ");
+
     private static final Set<String> REFUSALS = Set.of("0A000", "54000", "54001");
     private static final String TIMEOUT = "57014";
     private static final Pattern LITERAL_OR_MARK = Pattern.compile("(\\$?)'((?:[^']|'')*)'|\\?");
@@ -43,6 +47,13 @@ record Judge(Connection postgres, Connection tidewater) {
                     : new Verdict(Outcome.DIFFERENT, "answered despite " + failure.sqlState(), failure.message());
         }
         String difference = Verdicts.difference((Table) theirs, (Table) ours, probe.isOrdered(), 0);
+        if (!difference.isEmpty()
+                && KNOWN_FAULT.matcher(query.text()).find()
+                && laterPostgres.apply(probe) instanceof Table later
+                && Verdicts.difference(later, (Table) ours, probe.isOrdered(), 0)
+                        .isEmpty()) {
+            return new Verdict(Outcome.MENDED_IN_LATER_POSTGRES, "HAVING over grouping sets", difference);
+        }
         boolean sameColumns = ((Table) theirs).columns().equals(((Table) ours).columns());
         return difference.isEmpty()
                 ? Verdict.of(Outcome.EQUAL, "")

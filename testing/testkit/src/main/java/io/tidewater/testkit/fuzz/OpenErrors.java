@@ -85,7 +85,10 @@ final class OpenErrors {
         if (failures.isEmpty()) {
             return part;
         }
-        String standIn = generator.simple(part).text();
+        String standIn = Stream.generate(() -> generator.simple(part).text())
+                .filter(each -> !overflowsAsFallback(part, each))
+                .findFirst()
+                .orElseThrow();
         String ids = String.join(", ", failures.keySet());
         return part.replace(
                 part,
@@ -94,6 +97,15 @@ final class OpenErrors {
                                 ? standIn
                                 : "CASE WHEN %s.id IN (%s) THEN %s ELSE %s END"
                                         .formatted(row(part), ids, standIn, part.text())));
+    }
+
+    /** A constant that COALESCE cannot cast to real would fail in its turn, and so take the place of the good values too. */
+    private boolean overflowsAsFallback(Drawn part, String standIn) {
+        return part.kind().equals("numeric")
+                && !part.guards().isEmpty()
+                && part.guards().getLast().text().endsWith(" IS NULL")
+                && ask("SELECT * FROM failures(?, ?, ?)", standIn + "::float4", "false", row(part))
+                        .containsKey("0");
     }
 
     /** The SQLSTATE for each row's id, and for 0 if it fails without a row. None if the part is no expression. */

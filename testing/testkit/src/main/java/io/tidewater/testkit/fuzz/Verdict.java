@@ -15,6 +15,8 @@ public record Verdict(Outcome outcome, String cause, String detail) {
         BOTH_FAILED,
         /** One failed on a part of the query that SQL lets a plan evaluate or skip. */
         ONE_SKIPPED_AN_ERROR,
+        /** A known fault of PostgreSQL 15, where version 18 gives exactly Tidewater's answer. */
+        MENDED_IN_LATER_POSTGRES,
         /** PostgreSQL ran out of time, so nothing was compared. */
         TOO_SLOW,
         DIFFERENT

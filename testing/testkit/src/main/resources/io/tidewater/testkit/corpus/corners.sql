@@ -36,7 +36,7 @@ SELECT c.id, o::text, to_json(o) FROM customers c LEFT JOIN orders o ON o.id = c
 SELECT id FROM customers ORDER BY tier FETCH FIRST 3 ROWS WITH TIES
 SELECT substring('abcd' FROM 'a|ab|abc'), regexp_replace('xabab', 'a*(ab)?', '-', 'g'), substring('<a><b>' FROM '<.+?>'), regexp_replace('abc', '', '-', 'g'), E'a\n' ~ 'a$', 'a.b' SIMILAR TO 'a.b'
 SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)')
-SELECT regexp_match('abc123', '^(.*?)(\d+)$')
+SELECT regexp_match('abc123', '^(.*?)(\d+)$'), regexp_replace('a😀b', 'x*?a[^b]+', '-'), regexp_replace('a😀b', 'a|a[^😀b]', '-')
 SELECT regexp_split_to_array('abc', ''), regexp_split_to_array(' a b ', '\s*'), 'é1' ~ '^\w\d$', 'a b' ~ '\yb', 'a]' ~ '^[]a]+$', 'a{' ~ 'a{', 'a&' ~ '^[a&&b]+$'
 SELECT round(0.5::float8), round(2.5), (-2.5)::int, 2.5::float8::int, 1e-20::float8::numeric, 1e15::float8::text, 0.1::real::float8, -2 ^ 2, 2 ^ -1, - 2147483648
 SELECT 1.000000000000000000000000000000000000000001 * n, 1e40 + n, n::numeric(50,20), n::numeric(5,-2), 0.5::numeric(2,2)::text FROM edges
@@ -272,3 +272,6 @@ SELECT regexp_match(',b.abbb,', '(?:(b))*$')
 SELECT regexp_match('ab', 'a?(?:ab)?(b?)')
 SELECT DISTINCT ON (id) id, generate_series(9, 1, -1) FROM customers ORDER BY id
 SELECT count(*) = count(x) FROM orders o, generate_series(1, (random() * 9)::int + 0 * o.id) WITH ORDINALITY g (x, n)
+SELECT extract(epoch FROM id * interval '300000 years') FROM pairs
+SELECT extract(epoch FROM (id::text::int * 1.0::float8 + length(id::text)) * interval '150000 years') FROM pairs
+SELECT (interval '1 microsecond' * (-9223372036854775807 - id))::time FROM pairs WHERE id = 1

@@ -97,3 +97,18 @@ SELECT timestamp '2024-01-01' - (id + 100000) * interval '1 mon -30 days' FROM p
 SELECT id FROM edges WHERE n::numeric(3, 3) = -0.25
 SELECT ARRAY[1.5::float8] <> ARRAY[id] FROM pairs
 SELECT ARRAY[1.5::float8] <@ ARRAY[id] FROM pairs
+SELECT CASE WHEN NULL::text LIKE 'a' ESCAPE 'ab' THEN id END FROM pairs
+SELECT coalesce(id::float4, '1e'::text::numeric) FROM pairs
+SELECT coalesce(id::float4, '-Infinity'::numeric::numeric(18, 0)) FROM pairs
+SELECT to_timestamp(id * 1e13::float8) FROM pairs
+SELECT id FROM pairs WHERE (id * 1e5)::text::numeric::int2 NOT BETWEEN 7::int2 AND 12::int2
+SELECT 1 < (id * 9223372036854775808)::int8 FROM pairs
+SELECT id FROM pairs WHERE (id::int8 << 40)::numeric(20, 0)::int4 > 1
+SELECT id FROM pairs WHERE (id::int8 << 40)::numeric(10, 0) > 1
+SELECT sum(interval '2000000000 hours') OVER (ORDER BY id) FROM pairs
+SELECT coalesce(id::float4, ln(-3.9)) FROM pairs
+SELECT id, (SELECT y.id FROM pairs y) FROM pairs
+SELECT pg_typeof(1 / (id - id)) FROM pairs
+SELECT ARRAY[id * 1e30, 'Infinity'::numeric]::int4[] FROM pairs
+SELECT percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY 1 / (id - id)) FROM pairs
+SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY 1 / (id - id)) FROM pairs

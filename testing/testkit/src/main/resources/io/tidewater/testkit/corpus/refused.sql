@@ -42,3 +42,6 @@ SELECT id FROM tickets WHERE to_tsvector('english', subject) @@ to_tsquery('log'
 SELECT jsonb_path_query_array(props, '$.items[*].sku'), jsonb_path_exists(props, '$.items[*] ? (@.qty > 1)') FROM events
 SELECT array_agg(ARRAY[id, parent_id] ORDER BY id) FROM tickets
 SELECT 'a' LIKE 'a\'
+SELECT extract(epoch FROM id * interval '300000 years') FROM pairs
+SELECT extract(epoch FROM (id::text::int * 1.0::float8 + length(id::text)) * interval '150000 years') FROM pairs
+SELECT (interval '1 microsecond' * (-9223372036854775807 - id))::time FROM pairs WHERE id = 1

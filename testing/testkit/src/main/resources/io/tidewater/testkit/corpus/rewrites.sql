@@ -83,3 +83,42 @@ SELECT string_agg(x.id || ':' || e, ' ') FROM (SELECT * FROM threes ORDER BY b) 
 -- Joining with a constant null keeps the type that a default is cast to.
 SELECT id, lead(a::text || NULL, 1, 'ab') OVER (ORDER BY id) FROM ones
 SELECT id, lag(decode(md5(a::text), 'hex') || NULL::bytea, 1, 'ab') OVER (ORDER BY id) FROM ones
+
+-- Constants that depend on settings, which PostgreSQL computes only for a row that needs them
+SELECT coalesce(id::text, 'never'::text::date::text), CASE WHEN id < 0 THEN json_build_object(NULL::text, 1) END FROM ones
+
+-- What is never read does not fail
+SELECT id, (SELECT y.b FROM twos y WHERE 1 = 1) FROM nothing x
+SELECT id FROM ones ORDER BY id LIMIT (SELECT id FROM twos WHERE id = 2)
+SELECT id, json_build_object(a, 1 / (id - id)) ->> NULL::int4 FROM ones
+SELECT (SELECT r::float8 FROM twins WHERE id = 1), CASE WHEN id > 0 THEN (SELECT r::float8 FROM twins y WHERE y.id = x.id) END FROM twins x
+
+-- A function that needs only its argument's type still computes it
+SELECT pg_typeof(count(*)) FROM ones
+SELECT enum_first(max(m)), enum_range(min(m)) FROM samples
+SELECT pg_typeof(unnest(ARRAY[a, b])) FROM ones
+SELECT pg_get_partkeydef(min(id)::oid) FROM ones
+SELECT jsonb_build_object('a', a, NULL::timestamptz, b), 'never'::text::date FROM ones WHERE id = 1000
+SELECT id, s.* FROM ones x, json_to_record(to_json(ARRAY[(ARRAY[x.a])[0]])) s(a float8) WHERE id = 1000
+
+-- A hash join on a constant key and then an array, beside null keys
+SELECT x.id, (SELECT count(*) FROM (WITH w AS (TABLE ones) SELECT y.id FROM w z JOIN w y ON z.arr = y.arr) s WHERE s.id = x.a) FROM twos x
+SELECT x.id, (SELECT count(*) FROM (WITH w AS (TABLE ones) SELECT y.id FROM w z JOIN w y ON NOT z.arr <> y.arr) s WHERE s.id = x.a) FROM twos x
+SELECT x.id, y.id FROM (SELECT *, 1 AS k FROM ones OFFSET 0) x JOIN (SELECT *, 1 AS k FROM ones OFFSET 0) y ON x.k = y.k AND x.arr = y.arr
+SELECT x.id, y.id FROM (SELECT *, 1 AS k FROM ones OFFSET 0) x JOIN (SELECT *, 1 AS k FROM ones OFFSET 0) y ON x.k = y.k AND x.arr IS NOT DISTINCT FROM y.arr AND x.a = y.a
+SELECT x.id, y.id, x.fs = (SELECT fs FROM twins WHERE id = 2) FROM twins x JOIN twins y ON x.fs = y.fs
+-- A common table's scan keeps whatever any one of its readers needs.
+WITH w AS (SELECT a, count(*) AS n FROM many GROUP BY a) SELECT x.n, y.n FROM w x, w y WHERE x.a = 1 AND y.a > 1
+WITH w AS (SELECT id, a, b FROM ones UNION ALL SELECT id, b, a FROM twos) SELECT x.id, y.id FROM w x JOIN w y ON x.b = y.b WHERE x.a = 1 AND y.a IN (0, 2)
+WITH w AS (SELECT * FROM ones) SELECT x.id, y.id FROM w x, w y WHERE x.a = 1 AND y.b = 2
+WITH w AS (SELECT * FROM ones) SELECT x.id, y.id FROM w x, w y WHERE x.a = 1 AND (y.a = 2 OR y.a IS NULL)
+WITH w AS (SELECT * FROM ones) SELECT x.id, y.id FROM w x LEFT JOIN w y ON x.a = 1 AND y.a = 2
+WITH w AS (SELECT * FROM ones) SELECT id, (SELECT count(*) FROM w) FROM w WHERE a = 1
+WITH w AS (SELECT * FROM ones) SELECT id FROM w WHERE a = 1 AND 5 NOT IN (SELECT a FROM w)
+WITH w AS (SELECT * FROM ones ORDER BY id LIMIT 4) SELECT x.id, y.id FROM w x, w y WHERE x.a = 1 AND y.a = 2
+WITH w AS (SELECT a, rank() OVER (ORDER BY a) AS r FROM ones) SELECT x.r, y.r FROM w x, w y WHERE x.a = 1 AND y.a = 2
+WITH v AS (SELECT * FROM ones), w AS (SELECT * FROM v) SELECT x.id, y.id, z.id FROM w x, w y, v z WHERE x.a = 1 AND y.a = 2 AND z.a = 0
+
+-- An outer array as a key of a subquery's join, and the text that it is passed in as
+SELECT x.id, y.* FROM (VALUES (1, 7, ARRAY[1, 2]), (2, 2, NULL)) x(id, a, arr) LEFT JOIN LATERAL (SELECT x.a, s.* FROM (WITH w AS (TABLE twos) SELECT q.a, p.b, q.arr FROM w p LEFT JOIN w q ON p.id = q.b) s WHERE s.arr >= x.arr) y ON true
+SELECT (SELECT x.t FROM solo p, solo q LIMIT 1), (SELECT x.b FROM solo p, solo q LIMIT 1) FROM (SELECT ARRAY['', ' a ', 'NULL', 'null', NULL, '''', '"', '\', '\\', '\''', 'a\b', '''a''', '"a"', 'a,b', '[', ']', '{}', '()', 'é', E'\n', E'a\t', E'\ta'] AS t, ARRAY['\x00275c2c'::bytea, '', NULL] AS b FROM solo) x

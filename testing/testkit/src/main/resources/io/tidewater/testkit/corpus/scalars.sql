@@ -40,3 +40,6 @@ SELECT v, ln(v), log10(v), log(v, 7) FROM (VALUES (exp(10.0)), (22026.5), (22027
 
 -- A name has the collation C unless it is made from text.
 SELECT upper((n, t)::name::text), upper(ARRAY[n]::name), upper(t::name::text), (n, t)::name ~ '[[:alpha:]]' FROM (VALUES (1, 'é'), (2, 'a')) s(n, t)
+
+-- The least interval.
+SELECT sum(v), min(v)::text FROM (SELECT CASE WHEN id = 1 THEN interval '-9223372036854775808 microseconds' END AS v FROM pairs WHERE id = 1) s

@@ -15,13 +15,13 @@ import java.util.List;
  * Runs a lookup by key in all its files at once, only to fill the caches. However many files can hold the keys, the lookup
  * then waits at most three times: for indexes, for keys, and for the columns and deletes of the groups that have them.
  */
-record Scout(GroupListing listing, Wanted wanted, Storage storage) {
+record KeyPrefetcher(GroupListing listing, Wanted wanted, Storage storage) {
     /** More keys than this are found by a scan that fetches ahead of itself. */
-    private static final int MAX_KEYS = 16;
+    static final int MAX_KEYS = 16;
 
     private static final int MAX_GROUPS = 2 * MAX_KEYS;
 
-    Scout(Split split, TableView view, Storage storage) {
+    KeyPrefetcher(Split split, TableView view, Storage storage) {
         this(new GroupListing(view, split.slices(), split::filter, null), new Wanted(split), storage);
     }
 
@@ -46,8 +46,12 @@ record Scout(GroupListing listing, Wanted wanted, Storage storage) {
             view.readDeletesAhead(listing.part(slice));
         }
         List<Group> groups = listing.groups(slice).stream().limit(MAX_GROUPS).toList();
+        boolean missed = !likely && !groups.stream().allMatch(group -> group.isAtHand(wanted.filtered()));
         // Where the key is probably there, guessing so saves a wait.
         view.readAhead(groups, likely ? wanted.all() : wanted.filtered());
+        if (missed) {
+            view.noteMiss(listing.part(slice), wanted.filtered());
+        }
         Predicate filter = listing.filter().get();
         for (Group group : groups) {
             Selection selection = Selection.all(group.rows());

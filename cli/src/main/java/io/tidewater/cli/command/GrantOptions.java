@@ -1,0 +1,170 @@
+package io.tidewater.cli.command;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.UserError;
+import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Selection;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The user, and the tables and feeds, that a {@link UserCommand} is about. */
+final class GrantOptions {
+    private static final String FEED_SUFFIX = "$changes";
+
+    record Table(int id, String schema, String name, boolean restricted) {
+        String fullName() {
+            return schema + "." + name;
+        }
+    }
+
+    @Parameters(index = "0", paramLabel = "NAME")
+    String user = "";
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "TABLE",
+            description = "A table, as name or schema.name, or its feed, as 'name$$changes'.")
+    List<String> names = List.of();
+
+    @Option(
+            names = "--all",
+            description = "Every table, future ones too, but for those with row security or column privileges.")
+    boolean all;
+
+    @Option(names = "--schema", paramLabel = "SCHEMA", description = "Like --all, within one schema.")
+    List<String> schemas = new ArrayList<>();
+
+    @Option(names = "--feeds", description = "The change feeds of the chosen tables, in place of the tables.")
+    boolean feeds;
+
+    void requireSome() {
+        if (!all && names.isEmpty() && schemas.isEmpty()) {
+            throw new UserError("Name some tables, or give --schema or --all.");
+        }
+    }
+
+    /** Asks the mirror only if a name must be looked up, so that {@code --all} works while no query node does. */
+    List<Table> known(ClusterConfig config) throws SQLException {
+        return names.isEmpty() && schemas.isEmpty() ? List.of() : mirroredTables(config);
+    }
+
+    Grants toGrant(List<Table> known) {
+        for (String schema : schemas) {
+            if (known.stream().noneMatch(table -> table.schema.equals(schema))) {
+                throw new UserError("The mirror has no table in a schema '%s'.".formatted(schema));
+            }
+        }
+        return named(known);
+    }
+
+    /** A feed shows its table's rows, so it goes with the table. Refuses what would leave something named readable. */
+    Grants revokedFrom(Grants held, List<Table> known) {
+        Grants named = named(known);
+        for (String schema : schemas) {
+            if (!held.tables().spans(schema)
+                    && !held.feeds().spans(schema)
+                    && known.stream().noneMatch(table -> table.schema.equals(schema))) {
+                throw new UserError("The mirror has no table in a schema '%s'.".formatted(schema));
+            }
+        }
+        Grants fewer = named.plus(new Grants(Selection.NONE, named.tables()));
+        Grants left = held.minus(fewer);
+        requireGone(left.tables(), fewer.tables(), known, "tables");
+        requireGone(left.feeds(), fewer.feeds(), known, "feeds");
+        return left.minus(new Grants(inSchemas(fewer.tables(), known), inSchemas(fewer.feeds(), known)));
+    }
+
+    private void requireGone(Selection left, Selection fewer, List<Table> known, String kind) {
+        Stream.concat(
+                        fewer.schemas().stream(),
+                        known.stream()
+                                .filter(table ->
+                                        !table.restricted && fewer.tableIds().contains(table.id))
+                                .map(Table::schema))
+                .filter(left::spans)
+                .findFirst()
+                .ifPresent(schema -> {
+                    throw new UserError("'%s' may read all %s%s. Revoke %s, then grant the %2$s to keep."
+                            .formatted(
+                                    user,
+                                    kind,
+                                    left.all() ? "" : " in " + schema,
+                                    left.all() ? "--all" : "--schema " + schema));
+                });
+    }
+
+    private static Selection inSchemas(Selection chosen, List<Table> known) {
+        return Selection.ofTables(Set.copyOf(known.stream()
+                .filter(table -> chosen.schemas().contains(table.schema))
+                .map(Table::id)
+                .toList()));
+    }
+
+    private Grants named(List<Table> known) {
+        Set<Integer> tableIds = new HashSet<>();
+        Set<Integer> feedIds = new HashSet<>();
+        for (String name : names) {
+            Optional<Integer> table = find(known, name, "");
+            table.ifPresent(tableIds::add);
+            if (table.isEmpty()) {
+                feedIds.add(find(known, name, FEED_SUFFIX)
+                        .orElseThrow(() -> new UserError("The mirror has no table '%s'.".formatted(name))));
+            }
+        }
+        var chosen = new Selection(all, Set.copyOf(schemas), tableIds);
+        return (feeds ? new Grants(Selection.NONE, chosen) : new Grants(chosen, Selection.NONE))
+                .plus(new Grants(Selection.NONE, Selection.ofTables(feedIds)));
+    }
+
+    private static Optional<Integer> find(List<Table> known, String name, String suffix) {
+        return Stream.of("public." + name, name)
+                .flatMap(full -> known.stream().filter(table -> full.equals(table.fullName() + suffix)))
+                .map(Table::id)
+                .findFirst();
+    }
+
+    /** In words, such as {@code all tables in sales, public.invoices$changes}. */
+    static List<String> describe(Grants grants, List<Table> known) {
+        return Stream.concat(
+                        describe(grants.tables(), known, "all tables", ""),
+                        describe(grants.feeds(), known, "all feeds", FEED_SUFFIX))
+                .toList();
+    }
+
+    private static Stream<String> describe(Selection chosen, List<Table> known, String everything, String suffix) {
+        return Stream.of(
+                        Stream.of(everything).filter(_ -> chosen.all()),
+                        chosen.schemas().stream().map(schema -> everything + " in " + schema),
+                        known.stream()
+                                .filter(table -> chosen.tableIds().contains(table.id))
+                                .map(table -> table.fullName() + suffix)
+                                .sorted())
+                .flatMap(part -> part);
+    }
+
+    static List<Table> mirroredTables(ClusterConfig config) throws SQLException {
+        try (Connection live = DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("live", 0));
+                Statement statement = live.createStatement();
+                ResultSet rows = statement.executeQuery("""
+                        SELECT first_id, schema, name, restriction IS NOT NULL FROM pg_tidewater.tables
+                        UNION ALL SELECT id, schema, name, restriction IS NOT NULL FROM pg_tidewater.views""")) {
+            List<Table> tables = new ArrayList<>();
+            while (rows.next()) {
+                tables.add(new Table(rows.getInt(1), rows.getString(2), rows.getString(3), rows.getBoolean(4)));
+            }
+            return tables;
+        }
+    }
+}

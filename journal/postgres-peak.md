@@ -1,0 +1,60 @@
+# Following PostgreSQL at 612,000 rows a second
+
+## The problem
+
+One replication stream brings under 300,000 rows a second. [Stretches](postgres-slot.md) were faster, but only as a way to catch up: capture went back to the stream as soon as it had, fell behind, and changed over again.
+At 612,000 rows/s the staleness p99 was 10 s and rising.
+
+All figures are from `scripts/bench-postgres-peak.py`, single runs. A procedure on the server writes Kestrel's three large tables in Kestrel's mix, 20 shipments (490 rows) to a commit unless stated, because clients could not write that fast.
+The tables are truncated each minute, the database is on tmpfs, and autovacuum is off. So apply works on small tables, and no disk is in play. **Shared** is one 32-core machine with the stated load from other work.
+
+## What changed
+
+| change | why |
+|---|---|
+| The lanes stay while over 60,000 messages a second come, and cut a stretch every 250 ms. | Each change-over cost a second or more. |
+| One thread plans and another transfers. | A free lane had waited for another's transfer. |
+| Two restart points are written just before each cut. | Decoding can restart at the first only once a second shows that its open transactions have ended. |
+| Apply's watcher writes such points while capture is down. | PostgreSQL writes one every 15 s, which at the peak is 2.5 GB. |
+| The stretch finder gets a new connection for each step. | See below. |
+| The guard first tests the slot alone. | A test of that form took 11 µs a statement, against 22. |
+
+Stretches of a backlog still read 400 to 800 MB twice, with restart points under 200 MB apart. We blamed long transactions, and then too few points. In fact confirming a place unread had worked only once for each connection:
+PostgreSQL ends a second logical stream on a connection without reading the client's messages. With a new connection each time, they read 40 to 130 MB twice, and the database's CPU fell from 4.5 to 3.3 s for each million rows.
+The gain that the earlier page credits to confirming came only from leaving out a pass.
+
+Several permanent streams were measured [earlier](postgres-slot.md#the-other-ways-built) at 309,000 rows/s, and not tried again.
+
+## Following
+
+| commit | PostgreSQL, machine | seconds | rows/s | staleness p50, p99 | primary's CPU-s for the mirror, each million rows |
+|---|---|---|---|---|---|
+| ce1a5109, before | 18, shared at 20 to 40 | 40 | 612,000 | 6.1, 10.2 | 5.7 |
+| On the way | 18, shared at 31 | 40 | 612,000 | 1.6, 2.1 | 3.8 |
+| On the way | 15, shared at 66 | 40 | 612,000 | 2.0, 2.7 | 5.2 |
+| bd5476bb | 18, shared at 60 | 600 | 593,000 | 1.7, 2.3 | 3.3 |
+| 8403da8e, 16 writers, 30 shipments to a commit | 18, shared at 100 to 140 | 600 | 532,000 | 1.8, 2.7 | 3.4 |
+| bd5476bb | 18, alone on 8 cores, across a network of 62 MB/s a connection | 45 | 455,000 | 3.5, 4.4 | 4.1 |
+| 8403da8e, one shipment to a commit | 18, shared at 130 | 40 | 305,000 | 2.4, 4.1 | 3.2 |
+| 8403da8e, with a standby | 18, shared at 100 | 45 | 300,000 | 1.5, 1.9 | 0.8 |
+| 8403da8e, beside a transaction open for 20 s | 18, shared at 115 | 60 | 300,000 | 4.0, 11.4 | 4.4 |
+
+Rates of 593,000, 532,000, 455,000 and 305,000 are what PostgreSQL wrote when asked for the peak, so **612,000 was held for 40 s, and never for ten minutes**. `verify` passed after both long runs.
+A third long run, with PostgreSQL and capture on 8 cores, was stopped because the database wrote only about 420,000. Writing took 6.5 to 9 CPU-s for each million rows, and 19 with one shipment to a commit, the guard included.
+The first 10 to 20 s are left out: a jump from idle to the peak was 3.6 to 6.7 s stale. The standby's row includes the primary's work during that time. The standby's own CPU was not measured.
+
+**A long writing transaction defeats stretches**, since each must be decoded from its start. Only a permanent stream is immune, and that is too slow.
+
+## A backlog
+
+Timed from launching capture, which takes 4 to 8 s, until the last commit is read in `live`. **The aim of 1.2M rows/s was not reached.**
+
+| commit | machines | rows | thousand rows/s |
+|---|---|---|---|
+| On the way | Shared at 36 to 70 | 18M to 27M | 494, 640, 696, 649 |
+| bd5476bb | Everything on one of 8 cores | 27.5M | 866, 811, 857 |
+| bd5476bb | PostgreSQL and capture on one of 8 cores, the rest on another | 30.6M | 969, 732, 841 |
+| bd5476bb | PostgreSQL alone, across that network | 30.6M | 381 |
+
+The single machine was short of CPU. The last run was bound by one connection: stretches are transferred in turn, and four connections at once carried 139 MB/s. Transferring them side by side would take their size in capture's heap, and was not built.
+Warm, capture's reading thread used 27% of a core at the peak. We had no quiet machine of more than 8 cores.

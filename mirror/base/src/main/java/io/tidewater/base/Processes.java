@@ -1,0 +1,64 @@
+package io.tidewater.base;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What {@code /proc} knows of processes. */
+public final class Processes {
+    private static final double TICKS_PER_SECOND = 100;
+
+    private Processes() {}
+
+    /** This one, and those that it has started. */
+    public static Stream<ProcessHandle> family() {
+        return Stream.concat(
+                Stream.of(ProcessHandle.current()), ProcessHandle.current().children());
+    }
+
+    /** With that of its children that have ended; zero once it has ended itself. */
+    public static double cpuSeconds(ProcessHandle process) {
+        try {
+            String stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));
+            List<String> afterName = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
+            // utime, stime, cutime and cstime
+            return afterName.subList(11, 15).stream().mapToLong(Long::parseLong).sum() / TICKS_PER_SECOND;
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    /** A size from the process's {@code status}, such as {@code VmRSS}; zero once it has ended. */
+    public static long bytes(ProcessHandle process, String name) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(process.pid()), "status"))) {
+            return lines.filter(line -> line.startsWith(name + ":"))
+                    .mapToLong(line -> Units.bytes(line.substring(name.length() + 1)))
+                    .sum();
+        } catch (IOException | UncheckedIOException _) {
+            return 0;
+        }
+    }
+
+    /** RocksDB and DuckDB unpack themselves into the temporary folder, where a killed process would leave them. */
+    public static void unlinkUnpackedLibraries() {
+        Pattern unpacked = Pattern.compile(" ("
+                + Pattern.quote(Path.of(System.getProperty("java.io.tmpdir")).toString())
+                + "/lib(rocksdbjni|duckdb_java)\\d+\\.so)$");
+        try (Stream<String> mappings = Files.lines(Path.of("/proc/self/maps"))) {
+            for (String library : mappings.map(unpacked::matcher)
+                    .filter(Matcher::find)
+                    .map(found -> found.group(1))
+                    .toList()) {
+                Files.deleteIfExists(Path.of(library));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

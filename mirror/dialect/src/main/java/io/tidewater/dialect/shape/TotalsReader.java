@@ -1,0 +1,139 @@
+package io.tidewater.dialect.shape;
+
+import static io.tidewater.dialect.shape.NoShapeException.unless;
+
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Reads what a shape must keep for a grouping, and how the grouping's rows follow from that. */
+final class TotalsReader {
+    private final UnaryOperator<Expr> ofRow;
+    private final List<Expr> groups = new ArrayList<>();
+    private final List<Slot> groupSlots = new ArrayList<>();
+    private final List<Expr> counted = new ArrayList<>();
+    private final List<Slot> countedSlots = new ArrayList<>();
+    private final Map<Aggregate, Shape.Total> totals = new LinkedHashMap<>();
+
+    /** For each slot of the grouping, its value in terms of the {@link #layout}. */
+    private final List<Plan.Projection> outputs = new ArrayList<>();
+
+    private final Plan.Grouping grouping;
+
+    /** @param ofRow turns an expression over the grouping's input into one that the shape computes for each row */
+    TotalsReader(Plan.Grouping grouping, UnaryOperator<Expr> ofRow) {
+        this.grouping = grouping;
+        this.ofRow = ofRow;
+        unless(grouping.sets().size() == 1, "it has grouping sets");
+        grouping.keys().forEach(key -> addGroup(key.slot(), key.value()));
+        for (Plan.Projection output : grouping.aggregates()) {
+            var aggregate = (Aggregate) output.value();
+            Optional<FreeSums.Substitute> substitute = FreeSums.of(aggregate);
+            if (aggregate.function().equals("any_value") && aggregate.clauses().equals(Aggregate.Clauses.NONE)) {
+                addGroup(output.slot(), aggregate.arguments().getFirst());
+            } else if (aggregate.function().equals("count")
+                    && aggregate.clauses().distinct()) {
+                addCounted(output.slot(), aggregate);
+            } else if (substitute.isPresent()) {
+                Shape.Total kept =
+                        totals.computeIfAbsent(substitute.get().kept(), each -> total(new Slot(each.type()), each));
+                outputs.add(new Plan.Projection(output.slot(), substitute.get().from(kept.slot())));
+            } else {
+                totals.put(aggregate, total(output.slot(), aggregate));
+                keep(output.slot());
+            }
+        }
+    }
+
+    Shape.Totals totals() {
+        return new Shape.Totals(
+                Stream.concat(groups.stream(), counted.stream()).toList(),
+                grouping.keys().size(),
+                counted.size(),
+                List.copyOf(totals.values()));
+    }
+
+    /** The slots that the values of a group's row stand for. */
+    List<Slot> layout() {
+        return Stream.of(groupSlots.stream(), totals.values().stream().map(Shape.Total::slot), countedSlots.stream())
+                .flatMap(Function.identity())
+                .toList();
+    }
+
+    /** The step from there to the grouping's slots, if they are not all among those. */
+    Optional<Plan.Select> step() {
+        return outputs.stream().allMatch(output -> output.value().equals(output.slot()))
+                ? Optional.empty()
+                : Optional.of(Plan.Select.of(grouping, List.of(), outputs));
+    }
+
+    private void addGroup(Slot slot, Expr value) {
+        groups.add(group(value));
+        groupSlots.add(slot);
+        keep(slot);
+    }
+
+    private void addCounted(Slot slot, Aggregate count) {
+        Expr value = count.arguments().getFirst();
+        Expr filter = count.clauses().filter();
+        unless(!value.type().isFree(), "it counts distinct values of type " + value.type());
+        counted.add(group(filter.equals(Core.TRUE) ? value : Core.when(filter, value, Expr.nothing(value.type()))));
+        countedSlots.add(slot);
+        keep(slot);
+    }
+
+    private void keep(Slot slot) {
+        outputs.add(new Plan.Projection(slot, slot));
+    }
+
+    private Expr group(Expr value) {
+        SqlType type = value.type();
+        unless(
+                Shape.isComparedAsIs(type) || type.isFree() || type.kind().isFloat(),
+                "it groups by a value of type " + type);
+        return ofRow.apply(value);
+    }
+
+    private Shape.Total total(Slot slot, Aggregate aggregate) {
+        Shape.Fold fold = switch (aggregate.function()) {
+            case "count" -> Shape.Fold.COUNT;
+            case "sum" -> Shape.Fold.SUM;
+            case "min", "bool_and" -> Shape.Fold.MIN;
+            case "max", "bool_or" -> Shape.Fold.MAX;
+            default ->
+                throw new NoShapeException(
+                        "it has an aggregate other than count, exact sum and avg, and min and max of numbers and times");
+        };
+        unless(!aggregate.clauses().distinct(), "it has an aggregate with DISTINCT other than count");
+        unless(aggregate.arguments().size() <= 1, "it has a statistical aggregate");
+        Expr argument = aggregate.arguments().isEmpty()
+                ? Core.TRUE
+                : aggregate.arguments().getFirst();
+        SqlType type = argument.type();
+        unless(
+                fold == Shape.Fold.COUNT
+                        || type.kind().isInteger()
+                        || (type.isFixed() && type.scale() == slot.type().scale())
+                        || type.kind().isDateTime()
+                        || type.is(Kind.BOOL)
+                        || (type.kind().isFloat() && fold != Shape.Fold.SUM),
+                "it aggregates values of type " + type);
+        return new Shape.Total(
+                slot,
+                fold,
+                ofRow.apply(argument),
+                ofRow.apply(aggregate.clauses().filter()));
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidewater.postgres.facts;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceView;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+
+/** Announces every view once, and again when anything behind it changes. The event triggers cover only DDL on the view itself. */
+final class ViewWatch {
+    /** Each costs a short wait for a lock. */
+    private static final int MAX_FAILURES = 3;
+
+    /** The ticks that prove the mirror's freshness wait meanwhile. */
+    private static final int MAX_AT_A_TIME = 100;
+
+    /** A value for each view that changes whenever its description may have. Reading them locks nothing. */
+    private final Fact versions = new Unhurried(SourceView.TOPIC, """
+            WITH views AS MATERIALIZED (
+              SELECT oid, xmin, relowner FROM pg_class WHERE CASE WHEN relkind = 'v' AND oid >= 16384 THEN @mirror@.mirrors_view(oid) END),
+            uses AS MATERIALIZED (
+              SELECT DISTINCT v.oid, catalog, object FROM views v, @mirror@.view_uses(v.oid) UNION SELECT oid, 'pg_class', oid FROM views),
+            objects AS MATERIALIZED (
+              SELECT catalog, object, concat(pg_describe_object(catalog, object, 0), CASE catalog
+                WHEN 'pg_class'::regclass THEN (SELECT concat(min(xmin), ' ', sum(xmin)) FROM (
+                  SELECT xmin::text::bigint FROM pg_attribute WHERE attrelid = object AND attnum > 0
+                  UNION ALL SELECT n.xmin::text::bigint FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = object) parts(xmin))
+                WHEN 'pg_collation'::regclass THEN (SELECT xmin::text FROM pg_collation WHERE oid = object)
+                WHEN 'pg_type'::regclass THEN (SELECT concat(t.xmin, ' ', (
+                    SELECT sum(e.xmin::text::bigint) FROM pg_enum e WHERE enumtypid IN (t.oid, t.typelem)))
+                  FROM pg_type t WHERE t.oid = object) END) AS version
+              FROM (SELECT DISTINCT catalog, object FROM uses) distinct_uses)
+            SELECT v.oid::text, md5(concat_ws(' ', v.xmin, r.xmin, @mirror@.owner_may_read(v.oid, relowner), versions))
+            FROM views v JOIN pg_rewrite r ON ev_class = v.oid AND rulename = '_RETURN' JOIN (
+              SELECT oid, string_agg(version, ' ' ORDER BY catalog, object) AS versions FROM uses JOIN objects USING (catalog, object) GROUP BY oid
+            ) used ON used.oid = v.oid""");
+
+    private final Map<String, String> announced;
+
+    /** Those that failed go to the back, so that a locked table holds up only its own views. */
+    private final SequencedSet<String> due = new LinkedHashSet<>();
+
+    /** A new mirror must have all views before it is read. */
+    private int allowance;
+
+    ViewWatch(Attributes published) {
+        announced = new HashMap<>(
+                Maps.transformValues(published.topic(SourceView.TOPIC).values(), _ -> ""));
+        allowance = announced.isEmpty() ? Integer.MAX_VALUE : MAX_AT_A_TIME;
+    }
+
+    void announceChanges(Link link) {
+        Map<String, String> now = versions.read(link).values();
+        Sets.union(now.keySet(), announced.keySet()).stream()
+                .filter(oid -> !Objects.equals(now.get(oid), announced.get(oid)))
+                .forEach(due::add);
+        int failures = 0;
+        List<String> next = due.stream().limit(allowance).toList();
+        allowance = MAX_AT_A_TIME;
+        for (String oid : next) {
+            if (link.test("SELECT @mirror@.announce_view_unless_locked(?::oid)", oid)) {
+                due.remove(oid);
+                announced.compute(oid, (_, _) -> now.get(oid));
+            } else {
+                due.addLast(oid);
+                if (++failures == MAX_FAILURES) {
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package io.tidewater.postgres.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.database.Tasks;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.replication.LogSequenceNumber;
+
+/**
+ * The connections to one server that each decode another stretch of the log from a temporary slot, and send the result
+ * in bulk when its turn comes. One more slot, the stretch finder, skips through the log ahead of them, and is what they
+ * copy. A stretch holds the transactions whose commit starts in it, so the stretches in order are the stream.
+ */
+final class Lanes implements AutoCloseable {
+    private static final int COPY_HEADER_BYTES = 19;
+
+    /** The plugin's message follows the row's number of fields and the field's length. */
+    private static final int PAYLOAD_OFFSET = 6;
+
+    /** A standby gets only short stretches, and nothing else would notice that it has frozen. */
+    private static final Duration STANDBY_SILENCE = Duration.ofSeconds(10);
+
+    /** @param reread how much log before the stretch had to be read as well */
+    record Decoded(TemporarySlot lane, CopyOut rows, byte[] first, long end, long reread) {}
+
+    private final Links links;
+    private final boolean binary;
+    private final int count;
+    private final boolean isStandby;
+    private final BlockingQueue<TemporarySlot> idle = new LinkedBlockingQueue<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("postgres-catch-up-", 0).factory());
+    private final ExecutorService finding = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("postgres-stretch-finder").factory());
+    private final long start;
+    private final Duration patience;
+
+    // Of the finding thread.
+    private TemporarySlot finder;
+    private long found;
+
+    /** @param primaryHistory null for the primary itself, whose slots start as copies of the mirror's */
+    private Lanes(Database server, int count, boolean binary, @Nullable String primaryHistory) {
+        this.links = new Links(server);
+        this.binary = binary;
+        this.count = count;
+        this.isStandby = primaryHistory != null;
+        this.patience = isStandby ? STANDBY_SILENCE : Duration.ZERO;
+        try {
+            Link replication = connectForReplication();
+            if (primaryHistory != null && !primaryHistory.equals(historyOf(replication))) {
+                throw new UserError("It does not have the primary's history.");
+            }
+            this.finder = primaryHistory == null
+                    ? TemporarySlot.copyOf(replication, replication.named("@mirror@"))
+                    : TemporarySlot.create(replication);
+            this.start = finder.confirmed();
+            this.found = start;
+            for (int i = 0; i < count; i++) {
+                Link link = links.connect(patience);
+                // The result waits on the server for its turn, in memory as far as it fits.
+                link.run("SET work_mem = '64MB'");
+                idle.add(TemporarySlot.copyOf(link, finder.name()));
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    static Lanes onPrimary(Database database, int count, boolean binary) {
+        return new Lanes(database, count, binary, null);
+    }
+
+    /** They can decode only log that is written after this call, which waits for the transactions that are open. */
+    static Lanes onStandby(Database standby, int count, boolean binary, String primaryHistory) {
+        return new Lanes(standby, count, binary, primaryHistory);
+    }
+
+    /** Two servers with the same system and timeline have the same log. */
+    static String historyOf(Link replication) {
+        return replication.one("IDENTIFY_SYSTEM", row -> row.getString("systemid") + "/" + row.getString("timeline"));
+    }
+
+    /** No stretch can begin before this place. */
+    long start() {
+        return start;
+    }
+
+    /** How far this server can decode. */
+    long endOfLog(TemporarySlot idleLane) {
+        return idleLane.link()
+                .number(
+                        "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'");
+    }
+
+    TemporarySlot awaitIdle() throws InterruptedException {
+        return idle.take();
+    }
+
+    void release(TemporarySlot unused) {
+        idle.add(unused);
+    }
+
+    boolean areIdleBut(int taken) {
+        return idle.size() + taken == count;
+    }
+
+    /** Must be called for the stretches in their order. */
+    Future<Decoded> decode(TemporarySlot lane, long from, long to) {
+        Future<Long> placed = finding.submit(() -> {
+            skipTo(from);
+            return lane.moveTo(finder);
+        });
+        // A failure shows when the next stretch asks for the same.
+        var _ = finding.submit(() -> skipTo(to));
+        return threads.submit(() -> {
+            long restart = Tasks.await(placed);
+            CopyOut rows = lane.link().copies().copyOut(lane.link().named("""
+                    COPY (SELECT data FROM pg_logical_slot_peek_binary_changes('%s', '%s', NULL, 'proto_version', '1',
+                      'publication_names', '@mirror@', 'messages', 'true', 'binary', '%s')) TO STDOUT (FORMAT binary)
+                    """.formatted(
+                            lane.name(), LogSequenceNumber.valueOf(to).asString(), binary)));
+            byte[] first = requireNonNull(rows.readFromCopy());
+            return new Decoded(
+                    lane, rows, Arrays.copyOfRange(first, COPY_HEADER_BYTES, first.length), to, from - restart);
+        });
+    }
+
+    private void skipTo(long place) {
+        if (place != found) {
+            finder = finder.skippedTo(place, connectForReplication());
+            found = place;
+        }
+    }
+
+    private Link connectForReplication() {
+        return links.connectForReplication(Map.of("socketTimeout", Long.toString(patience.toSeconds())));
+    }
+
+    /** Returns how many messages the stretch had. Its lane is then idle. */
+    long transfer(Decoded stretch, MessageQueue queue) throws SQLException, InterruptedException {
+        long messages = 0;
+        for (byte[] row = stretch.first(); row != null; row = stretch.rows().readFromCopy()) {
+            if (row.length > PAYLOAD_OFFSET) { // Not the trailer.
+                queue.add(row, PAYLOAD_OFFSET, () -> {});
+                messages++;
+            }
+        }
+        idle.add(stretch.lane());
+        return messages;
+    }
+
+    /** Any thread may call it. */
+    void abort() {
+        links.close();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        finding.shutdownNow();
+        if (isStandby) {
+            abort(); // Cancelling would wait for one that has frozen.
+        } else {
+            links.cancelAndClose();
+        }
+    }
+}

@@ -1,0 +1,146 @@
+-- Views. A query is printed only where its relations are locked anyway, and comes with the oids and column numbers
+-- behind its names. So DDL on a table never has to lock the other tables of a view that reads it.
+CREATE OR REPLACE FUNCTION @mirror@.mirrors_view (target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (
+  SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE c.oid = target AND relkind = 'v' AND relpersistence <> 't'
+    AND nspname !~ '^(pg_|information_schema$|tidewater_[0-9a-f]{12}$)'
+    AND nspname || '.' || relname ~ (@mirror@.settings() ->> 'include_tables')
+    AND (nspname || '.' || relname ~ (@mirror@.settings() ->> 'exclude_tables')) IS NOT TRUE
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND deptype = 'e'));
+END $$;
+
+-- What a view's query uses, apart from PostgreSQL's own objects.
+CREATE OR REPLACE FUNCTION @mirror@.view_uses (target oid) RETURNS TABLE (catalog regclass, object oid, part integer) LANGUAGE sql STABLE AS $$
+  SELECT refclassid, refobjid, refobjsubid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+  WHERE ev_class = target AND rulename = '_RETURN' AND (refclassid, refobjid) <> ('pg_class'::regclass, target)
+$$;
+
+CREATE OR REPLACE FUNCTION @mirror@.uses_whole_row (target oid, relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_rewrite, pg_class c WHERE ev_class = target AND rulename = '_RETURN' AND c.oid = relation
+  AND strpos(ev_action::text, format(':varattno 0 :vartype %s ', reltype)) > 0);
+END $$;
+
+-- Anyone can define a view of a table that they may not read. It is reading the view that fails.
+CREATE OR REPLACE FUNCTION @mirror@.owner_may_read (target oid, owner oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN NOT EXISTS (SELECT FROM @mirror@.view_uses(target) WHERE CASE
+  WHEN catalog <> 'pg_class'::regclass OR has_table_privilege(owner, object, 'SELECT') THEN false
+  WHEN @mirror@.uses_whole_row(target, object) THEN true
+  WHEN part = 0 THEN NOT has_any_column_privilege(owner, object, 'SELECT')
+  ELSE NOT has_column_privilege(owner, object, part::smallint, 'SELECT') END);
+END $$;
+
+-- Null unless the view is mirrored. It locks nothing.
+CREATE OR REPLACE FUNCTION @mirror@.view_heading (target oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  SELECT json_build_object('namespace', nspname, 'name', relname,
+    'columns', ARRAY(SELECT json_build_object('name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod')
+      FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = target AND attnum > 0 ORDER BY attnum),
+    'invoker', invoker, 'barrier', barrier, 'column_privileges', @mirror@.restriction(target) IS NOT NULL,
+    'permitted', invoker OR @mirror@.owner_may_read(target, relowner))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
+    SELECT coalesce(bool_or(option_value::boolean) FILTER (WHERE option_name = 'security_invoker'), false),
+      coalesce(bool_or(option_value::boolean) FILTER (WHERE option_name = 'security_barrier'), false)
+    FROM pg_options_to_table(reloptions)) options(invoker, barrier)
+  WHERE c.oid = target AND @mirror@.mirrors_view(target));
+END $$;
+
+-- Printing locks the relations until the commit, so that their names hold in the statement after it.
+CREATE OR REPLACE FUNCTION @mirror@.view_definition (target oid) RETURNS json LANGUAGE plpgsql
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  quote_all_identifiers = off
+SET
+  standard_conforming_strings = on
+SET
+  DateStyle = 'ISO'
+SET
+  IntervalStyle = 'postgres'
+SET
+  TimeZone = 'UTC'
+SET
+  extra_float_digits = 3
+SET
+  bytea_output = 'hex' AS $$
+DECLARE printed text := pg_get_viewdef(target);
+BEGIN RETURN (
+  WITH uses AS MATERIALIZED (SELECT * FROM @mirror@.view_uses(target))
+  SELECT json_build_object('query', printed,
+    'own_routine', (SELECT min(pg_describe_object(catalog, object, 0)) FROM uses
+      WHERE catalog = 'pg_proc'::regclass OR (catalog = 'pg_operator'::regclass AND NOT EXISTS (
+        SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+        WHERE (classid, objid, deptype) = (catalog, object, 'e') AND extname = 'citext'))),
+    'inputs', ARRAY(
+      SELECT json_build_object('oid', c.oid::bigint, 'namespace', nspname, 'name', relname, 'whole', whole, 'columns', ARRAY(
+        SELECT json_build_object('number', attnum, 'name', attname,
+          'used', whole OR EXISTS (SELECT FROM uses WHERE (catalog, object, part) = ('pg_class'::regclass, c.oid, attnum)))
+        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @mirror@.uses_whole_row(target, c.oid) whole
+      WHERE c.oid = ANY (ARRAY(SELECT object FROM uses WHERE catalog = 'pg_class'::regclass)) ORDER BY c.oid))
+  WHERE printed IS NOT NULL);
+END $$;
+
+-- The query is 'printed', 'kept' as the mirror has it, or 'doubted' until capture prints it.
+CREATE OR REPLACE FUNCTION @mirror@.announce_view (target oid, query text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE definition json;
+BEGIN
+  -- Transactions that announce views share this lock, and capture takes it alone. So its word never commits after a newer one.
+  PERFORM pg_advisory_xact_lock_shared(hashtextextended('@mirror@', 3));
+  -- DDL acts on the newest catalog, but these functions read it as of the transaction's snapshot.
+  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    query := 'doubted';
+  ELSIF query = 'printed' AND @mirror@.mirrors_view(target) THEN
+    definition := @mirror@.view_definition(target);
+  END IF;
+  PERFORM @mirror@.emit(json_build_object('kind', 'view', 'oid', target::bigint, 'heading', @mirror@.view_heading(target),
+    'definition', definition, 'keeps_definition', query = 'kept'));
+END $$;
+
+-- For capture. It returns false rather than hold up DDL. Its plans are chosen as after_ddl's are.
+CREATE OR REPLACE FUNCTION @mirror@.announce_view_unless_locked (target oid) RETURNS boolean LANGUAGE plpgsql
+SET
+  plan_cache_mode = force_generic_plan
+SET
+  enable_seqscan = off
+SET
+  enable_hashjoin = off
+SET
+  enable_mergejoin = off
+SET
+  lock_timeout = '50ms' AS $$
+BEGIN
+  IF NOT pg_try_advisory_xact_lock(hashtextextended('@mirror@', 3)) THEN RETURN false; END IF;
+  PERFORM @mirror@.announce_view(target, 'printed');
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $$;
+
+-- Announces the views that the ending command created, altered or dropped, or whose literals it may have respelt.
+CREATE OR REPLACE FUNCTION @mirror@.announce_views (event text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE touched record;
+BEGIN
+  IF event = 'sql_drop' THEN
+    FOR touched IN SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'view' AND NOT is_temporary LOOP
+      IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+      PERFORM @mirror@.announce_view(touched.objid, 'doubted');
+    END LOOP;
+    RETURN;
+  END IF;
+  FOR touched IN
+    SELECT target, max(query) AS query FROM pg_event_trigger_ddl_commands() command, LATERAL (
+      SELECT objid, CASE command_tag WHEN 'CREATE VIEW' THEN 'printed' ELSE 'kept' END WHERE classid = 'pg_class'::regclass
+      UNION ALL SELECT ev_class, 'printed' FROM pg_rewrite
+      WHERE classid = 'pg_rewrite'::regclass AND oid = objid AND rulename = '_RETURN' AND command_tag = 'CREATE RULE'
+      UNION ALL SELECT oid, 'kept' FROM pg_class WHERE command_tag = 'ALTER SCHEMA' AND relnamespace = objid AND relkind = 'v'
+      UNION ALL SELECT ev_class, 'doubted' FROM pg_depend d JOIN pg_rewrite r ON d.classid = 'pg_rewrite'::regclass AND r.oid = d.objid
+      WHERE command_tag IN ('ALTER TYPE', 'ALTER COLLATION') AND statement ~* 'rename|schema' AND refclassid = command.classid
+        AND refobjid = ANY (command.objid || ARRAY(SELECT typarray FROM pg_type WHERE oid = command.objid))) views(target, query)
+    WHERE EXISTS (SELECT FROM pg_class WHERE oid = target AND relkind = 'v' AND relpersistence <> 't') GROUP BY target
+  LOOP
+    IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+    PERFORM @mirror@.announce_view(touched.target, touched.query);
+  END LOOP;
+END $$;

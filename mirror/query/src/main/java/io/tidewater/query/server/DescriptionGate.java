@@ -1,0 +1,58 @@
+package io.tidewater.query.server;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Holds a session's queries back until the source's {@link Description} gives them their meaning. */
+final class DescriptionGate {
+    /** Enough for capture to examine a collation or two, and for a round of apply. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    /** What pools, load balancers and upgrade scripts ask. Nearly all else has a name, a text or a time in it. */
+    private static final Pattern PROBE = Pattern.compile(
+            "\\s*select\\s+(\\d+|version\\(\\)|tidewater_position\\(\\))[\\s;]*", Pattern.CASE_INSENSITIVE);
+
+    private final Environment environment;
+    private final Predicate<Attributes> isAwaited;
+    private final SessionReads reads;
+
+    DescriptionGate(NodeContext context, SessionReads reads) {
+        this.environment = context.environment();
+        this.isAwaited = Description.isAwaited(context.config());
+        this.reads = reads;
+    }
+
+    boolean holdsBack(Snapshot snapshot, String query) {
+        return isAwaited.test(snapshot.database()) && !PROBE.matcher(query).matches();
+    }
+
+    /** A snapshot at which the query has a meaning. */
+    Snapshot await(String query) {
+        long start = environment.nanoTime();
+        Snapshot snapshot = reads.probe();
+        while (holdsBack(snapshot, query) && environment.nanoTime() - start < PATIENCE.toNanos()) {
+            reads.checkWanted();
+            environment.sleep(POLL);
+            snapshot = reads.probe();
+        }
+        check(snapshot, query);
+        return snapshot;
+    }
+
+    void check(Snapshot snapshot, String query) {
+        if (holdsBack(snapshot, query)) {
+            throw new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, Description.LACKING)
+                    .withHint(Description.REMEDY);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package io.tidewater.query.system;
+
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ResultColumn;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The source's views, each tied to the present names of what it reads. */
+public final class MirroredViews {
+    private final Map<Long, SourceView> byOid = new TreeMap<>();
+    private final Map<QualifiedName, SourceView> byName = new HashMap<>();
+    private final Map<Long, TableSchema> tables = new HashMap<>();
+
+    MirroredViews(List<TableSchema> mirroredTables, Attributes database) {
+        mirroredTables.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
+        for (SourceView view : SourceView.all(database)) {
+            byOid.put(view.oid(), view);
+            byName.put(
+                    new QualifiedName(view.heading().namespace(), view.heading().name()), view);
+        }
+    }
+
+    Collection<SourceView> all() {
+        return byOid.values();
+    }
+
+    Optional<SourceView> find(QualifiedName name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
+    /** By its oid at the source. */
+    Optional<TableSchema> table(long oid) {
+        return Optional.ofNullable(tables.get(oid));
+    }
+
+    boolean isGranted(SourceView view, Grants grants) {
+        return grants.covers(view, restriction(view).isPresent());
+    }
+
+    /** The error for a view that the grants do not cover. */
+    public Optional<PgException> denial(Relation.SourceView relation, Grants grants) {
+        SourceView view = find(QualifiedName.of(relation)).orElseThrow();
+        return isGranted(view, grants)
+                ? Optional.empty()
+                : Optional.of(new PgException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for view " + relation.name()
+                                + restriction(view)
+                                        .map(
+                                                ": there are %s on it or behind it, so it needs a grant by name"
+                                                        ::formatted)
+                                        .orElse("")));
+    }
+
+    /** As {@link Grants#restriction}, of the view or of anything that it reads. */
+    Optional<String> restriction(SourceView view) {
+        Set<Long> seen = new HashSet<>(Set.of(view.oid()));
+        for (Deque<Long> next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
+            long oid = next.pop();
+            SourceView inner = byOid.get(oid);
+            Optional<String> found = inner == null
+                    ? table(oid).flatMap(Grants::restriction)
+                    : Optional.of("column privileges")
+                            .filter(_ -> inner.heading().columnPrivileges());
+            if (found.isPresent()) {
+                return found;
+            }
+            Optional.ofNullable(inner).flatMap(SourceView::definition).stream()
+                    .flatMap(definition -> definition.inputs().stream())
+                    .map(SourceView.Input::oid)
+                    .filter(seen::add)
+                    .forEach(next::add);
+        }
+        return Optional.empty();
+    }
+
+    static List<ResultColumn> columns(SourceView view) {
+        return view.heading().columns().stream()
+                .map(column -> new ResultColumn(
+                        column.name(), SqlType.parse(column.type()).plain(), column.modifier()))
+                .toList();
+    }
+
+    /** @throws PgException unless the mirror has all that it takes to give the source's answer */
+    Relation.SourceView relation(SourceView view) {
+        SourceView.Heading heading = view.heading();
+        SourceView.Definition definition = view.definition().orElseThrow(() -> outdated(view));
+        if (!heading.permitted()) {
+            throw new PgException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: the owner of view %s may not read all that it reads".formatted(heading.name()));
+        } else if (definition.ownRoutine().isPresent()) {
+            throw refusal(
+                    view, "it uses the source's own " + definition.ownRoutine().get());
+        }
+        return new Relation.SourceView(
+                heading.namespace(),
+                heading.name(),
+                definition.query(),
+                columns(view),
+                definition.inputs().stream().map(input -> bind(view, input)).toList(),
+                heading.invoker(),
+                heading.barrier());
+    }
+
+    private Relation.Bound bind(SourceView view, SourceView.Input input) {
+        SourceView inner = byOid.get(input.oid());
+        Map<Integer, String> columns = new HashMap<>();
+        Relation.Name now;
+        if (inner != null) {
+            now = new Relation.Name(inner.heading().namespace(), inner.heading().name());
+            inner.heading().columns().forEach(column -> columns.put(columns.size() + 1, column.name()));
+        } else {
+            TableSchema table = table(input.oid())
+                    .orElseThrow(() -> refusal(
+                            view, "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
+            // The policies that hold are those of the view's owner, and the mirror has every row.
+            if (Grants.restriction(table).filter("row security"::equals).isPresent()) {
+                throw refusal(view, "it reads %s, which has row security".formatted(table.name()));
+            }
+            now = new Relation.Name(table.namespace(), table.name());
+            table.sourceColumns().forEach(column -> columns.put(column.id(), column.name()));
+            new Mirrored(table, false).computedColumns().forEach(column -> columns.put(column.id(), column.name()));
+        }
+        requireColumns(view, input, columns);
+        return new Relation.Bound(
+                new Relation.Name(input.namespace(), input.name()),
+                now,
+                input.columns().stream()
+                        .map(column -> new Relation.BoundColumn(
+                                column.name(), Optional.ofNullable(columns.get(column.number()))))
+                        .toList());
+    }
+
+    private void requireColumns(SourceView view, SourceView.Input input, Map<Integer, String> present) {
+        Map<Integer, String> all = new HashMap<>(present);
+        table(input.oid())
+                .ifPresent(table -> new Mirrored(table, false)
+                        .excludedColumns()
+                        .forEach(column -> all.put(column.id(), column.name())));
+        if (input.whole()
+                && !all.equals(input.columns().stream()
+                        .collect(Collectors.toMap(SourceView.InputColumn::number, SourceView.InputColumn::name)))) {
+            throw outdated(view);
+        }
+        for (SourceView.InputColumn column : input.columns()) {
+            if (column.used() && !present.containsKey(column.number())) {
+                throw refusal(
+                        view,
+                        "it reads the column %s.%s, which is not mirrored".formatted(input.name(), column.name()));
+            }
+        }
+    }
+
+    private static PgException refusal(SourceView view, String reason) {
+        return Relation.SourceView.refusal(view.heading().name(), reason);
+    }
+
+    private static PgException outdated(SourceView view) {
+        return new PgException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "view \"%s\" is being described again after DDL"
+                                .formatted(view.heading().name()))
+                .withHint("Try again in a few seconds.");
+    }
+}

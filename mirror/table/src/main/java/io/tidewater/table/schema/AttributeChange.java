@@ -1,0 +1,51 @@
+package io.tidewater.table.schema;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Turns one set of attributes into another.
+ *
+ * @param removed the names that go; absent if all do
+ */
+public record AttributeChange(Attributes set, Optional<List<String>> removed) {
+    public static AttributeChange replacingAll(Attributes now) {
+        return new AttributeChange(now, Optional.empty());
+    }
+
+    public static AttributeChange between(Attributes before, Attributes now) {
+        return new AttributeChange(
+                Attributes.of(Maps.filterEntries(
+                        now.values(),
+                        entry -> !entry.getValue().equals(before.values().get(entry.getKey())))),
+                Optional.of(List.copyOf(
+                        Sets.difference(before.values().keySet(), now.values().keySet()))));
+    }
+
+    public Attributes applyTo(Attributes before) {
+        if (removed.isEmpty()) {
+            return set;
+        }
+        Map<String, String> now = new TreeMap<>(before.values());
+        removed.get().forEach(now::remove);
+        now.putAll(set.values());
+        return Attributes.of(now);
+    }
+
+    public void writeTo(ByteOutput out) {
+        set.writeTo(out);
+        removed.ifPresent(names -> out.writeList(names, out::writeString));
+    }
+
+    /** @param partial whether {@link #removed} was present */
+    public static AttributeChange readFrom(ByteInput in, boolean partial) {
+        return new AttributeChange(
+                Attributes.readFrom(in), partial ? Optional.of(in.readList(in::readString)) : Optional.empty());
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidewater.table.schema;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Settings;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Whether the {@link Attributes} of a PostgreSQL source are all there. Until they are, an absent one proves nothing:
+ * releases before 0.3.0 stored none, so any column may have a collation and any table row security.
+ */
+public final class Description {
+    public static final String TOPIC = "description";
+    public static final Attributes WHOLE = Attributes.of(Map.of("whole", "true"));
+    public static final String LACKING =
+            "at this position the mirror does not know the source's collations, defaults and row security";
+    public static final String REMEDY = "Capture describes them some seconds after it starts as 0.3.0 or later."
+            + " The database applied has them once apply is upgraded too, and has run.";
+
+    private Description() {}
+
+    /** Tells by a database's attributes whether its readers must wait. The built-in source has nothing to describe. */
+    public static Predicate<Attributes> isAwaited(ClusterConfig config) {
+        boolean awaits = !config.get(Settings.SOURCE_URL).isEmpty()
+                && config.get(Settings.QUERY_BEFORE_DESCRIPTION).equals("wait");
+        return database -> awaits && database.get(TOPIC + ".whole").isEmpty();
+    }
+}

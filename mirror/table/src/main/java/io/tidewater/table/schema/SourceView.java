@@ -1,0 +1,70 @@
+package io.tidewater.table.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.Json;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A view of the source, which is one attribute of the database.
+ *
+ * @param id drawn from the tables' ids, so that grants name both alike
+ * @param oid the source's
+ * @param definition empty from DDL that may have outdated it until it is described again
+ */
+public record SourceView(int id, long oid, Heading heading, Optional<Definition> definition) {
+    public static final String TOPIC = "views";
+
+    /**
+     * @param invoker whether the reader needs grants on what the view reads
+     * @param barrier whether the reader's conditions may see only the rows that the view shows
+     * @param columnPrivileges whether some role may read only some of its columns
+     * @param permitted whether its owner may read all that it reads
+     */
+    public record Heading(
+            String namespace,
+            String name,
+            List<Output> columns,
+            boolean invoker,
+            boolean barrier,
+            boolean columnPrivileges,
+            boolean permitted) {}
+
+    /** @param type as {@link ColumnType#sourceName} */
+    public record Output(String name, String type, int modifier) {}
+
+    /**
+     * @param query as the source printed it. Its names are those of that moment, and {@code inputs} says what they mean.
+     * @param ownRoutine a function or operator that it uses, and that is not one of PostgreSQL's
+     */
+    public record Definition(String query, List<Input> inputs, Optional<String> ownRoutine) {}
+
+    /** @param whole whether the query uses its row as one value, which then has the columns of the moment */
+    public record Input(long oid, String namespace, String name, List<InputColumn> columns, boolean whole) {}
+
+    public record InputColumn(int number, String name, boolean used) {}
+
+    public static List<SourceView> all(Attributes database) {
+        return database.topic(TOPIC).values().values().stream()
+                .map(SourceView::parse)
+                .toList();
+    }
+
+    public static Optional<SourceView> find(Attributes database, long oid) {
+        return database.get(attributeName(oid)).map(SourceView::parse);
+    }
+
+    public static String attributeName(long oid) {
+        return TOPIC + "." + oid;
+    }
+
+    /** What {@link Input#oid} knows a table by. */
+    public static Optional<Long> oidOf(TableSchema table) {
+        return table.attributes().get("oid").map(Long::valueOf);
+    }
+
+    private static SourceView parse(String json) {
+        return Json.parse(json.getBytes(UTF_8), SourceView.class);
+    }
+}
