@@ -38,6 +38,10 @@
 
   <properties>
     <test.forks>1</test.forks>
+    <!-- A hung test fails by name after its limit, even if it ignores interrupts. Its JVM has a limit too, for hangs outside tests. -->
+    <test.limit>5m</test.limit>
+    <test.cluster.limit>10m</test.cluster.limit>
+    <test.jvm.seconds>2700</test.jvm.seconds>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -Dlogback.configurationFile=${maven.multiModuleProjectDirectory}/.mvn/test-logging.xml -Dtidewater.root=${maven.multiModuleProjectDirectory}</argLine>
@@ -391,6 +395,11 @@
         <version>3.5.6</version>
         <configuration>
           <forkCount>${test.forks}</forkCount>
+          <forkedProcessTimeoutInSeconds>${test.jvm.seconds}</forkedProcessTimeoutInSeconds>
+          <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>${test.limit}</junit.jupiter.execution.timeout.default>
+            <junit.jupiter.execution.timeout.thread.mode.default>SEPARATE_THREAD</junit.jupiter.execution.timeout.thread.mode.default>
+          </systemPropertyVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -43,7 +43,7 @@ public final class TestCluster implements AutoCloseable {
             "--store-latency",
             "none");
     /** Only a hung test waits this long. */
-    private static final Duration PATIENCE = Duration.ofMinutes(10);
+    private static final Duration PATIENCE = Duration.ofMinutes(8);
 
     public record Output(int exitCode, String out, String err) {
         public Output succeeded() {
@@ -148,14 +148,17 @@ public final class TestCluster implements AutoCloseable {
         return DriverManager.getConnection(addresses().sourceJdbcUrl());
     }
 
-    /** A connection to {@code live} or {@code applied} whose reads wait for the last commit of {@code source}. */
+    /** A connection to {@code live} or {@code applied} that has reached the last commit of {@code source}. */
     public Connection mirrorAfter(String database, Connection source) throws SQLException {
         Connection mirror = mirror(database);
+        update(mirror, "SET statement_timeout = " + PATIENCE.toMillis());
         update(
                 mirror,
                 "SET tidewater.min_position = "
                         + Long.parseLong(
                                 rows(source, "SHOW tidewater.commit_position").getFirst()));
+        rows(mirror, "SELECT tidewater_position()");
+        update(mirror, "RESET statement_timeout");
         return mirror;
     }
 
