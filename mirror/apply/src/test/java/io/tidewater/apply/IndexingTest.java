@@ -3,11 +3,17 @@ package io.tidewater.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
+import io.tidewater.base.Position;
 import io.tidewater.table.RowDigest;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
+import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
@@ -18,6 +24,7 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -121,6 +128,53 @@ class IndexingTest {
         ask(mirror, IndexRequest.repair(1, VALUE, lost));
         assertThat(indexes(mirror).getFirst().runs()).isNotEmpty();
         assertThat(throughIndex(mirror)).isEqualTo(orders.expected());
+    }
+
+    @Test
+    void aCommandedIndexOutlastsNewCopiesAndNewTypesButNotItsTable() {
+        TestMirror mirror = mirrorWith(10);
+        ask(mirror, IndexRequest.create(1, LINE, List.of(VALUE)));
+        ask(mirror, IndexRequest.create(1, VALUE, List.of()));
+        replace(mirror, 1, incarnation(2, Optional.of("1"), VALUE));
+        replace(mirror, 2, incarnation(3, Optional.of("1"), VALUE));
+        mirror.round();
+        assertThat(mirror.state().table(3).indexes().values())
+                .extracting(index -> index.definition().columnId())
+                .containsExactly(LINE, VALUE);
+
+        int retyped = VALUE + Column.ID_STEP;
+        mirror.batches.define(List.of(incarnation(3, Optional.of("1"), retyped)));
+        mirror.round();
+        mirror.round();
+        assertThat(mirror.state().table(3).indexes().values())
+                .allMatch(index -> index.definition().heldColumnIds().equals(List.of(1, LINE, retyped)))
+                .extracting(index -> index.definition().columnId())
+                .containsExactly(LINE, retyped);
+
+        replace(mirror, 3, incarnation(4, Optional.empty(), VALUE));
+        mirror.round();
+        assertThat(mirror.state().table(4).indexes()).isEmpty();
+    }
+
+    private TableSchema incarnation(int id, Optional<String> firstId, int valueId) {
+        TableSchema first = orders.table;
+        List<Column> columns = first.columns().stream()
+                .map(it -> it.id() == VALUE ? new Column(valueId, it.name(), it.type(), true) : it)
+                .toList();
+        return new TableSchema(
+                id,
+                valueId,
+                first.namespace(),
+                first.name(),
+                columns,
+                first.keyColumnIds(),
+                Attributes.NONE.with(Grants.FIRST_ID, firstId));
+    }
+
+    private static void replace(TestMirror mirror, int oldId, TableSchema table) {
+        Position next = new Position(mirror.batches.last().through().value() + 1);
+        mirror.batches.publish(
+                List.of(new SchemaChange.Drop(next, oldId), new SchemaChange.Define(next, table)), List.of());
     }
 
     @Test

@@ -145,7 +145,7 @@ final class Follower implements AutoCloseable {
     void begin() {
         standbys.connect();
         if (stage == Stage.REBUILDING) {
-            catalog.dropAll();
+            catalog.dropAll(start.sameHistory());
         }
         start.continued().ifPresent(last -> {
             Supplier<Snapshot> mirror =

@@ -143,7 +143,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     last.restartPoint(),
                     catalog,
                     published,
-                    recovery);
+                    recovery,
+                    true);
         }
         // The slot never passes the metalog, so it only seems to have moved if the cursor is not the newest.
         requireNewest(cursor);
@@ -158,7 +159,16 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 from,
                 catalog,
                 published,
-                recovery);
+                recovery,
+                cursor.filter(it -> it.identity().equals(identity) && hasRunSince(link, Bookmark.of(it)))
+                        .isPresent());
+    }
+
+    /** A server that began as a primary before a commit cannot have been restored or promoted since. */
+    private static boolean hasRunSince(Link link, Bookmark last) {
+        return link.test(
+                "SELECT pg_last_wal_replay_lsn() IS NULL AND extract(epoch FROM pg_postmaster_start_time()) * 1e6 < ?",
+                last.commitTime());
     }
 
     private Catalog.Stored catalogAt(Bookmark bookmark, Optional<SourceCursor> cursor) {

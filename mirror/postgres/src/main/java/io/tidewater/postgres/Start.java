@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param from the place in the log from which it reads
  * @param published the last commit in the metalog, of this history or of one that was lost
  * @param recovery why the published tables cannot be continued, if they cannot
+ * @param sameHistory whether the database is known to have gone on from the last published commit
  */
 record Start(
         String identity,
@@ -18,7 +19,8 @@ record Start(
         long from,
         Catalog.Stored catalog,
         Optional<Bookmark> published,
-        Optional<String> recovery) {
+        Optional<String> recovery,
+        boolean sameHistory) {
     /** The commit to go on from, unless every table must be copied. */
     Optional<Bookmark> continued() {
         return published.filter(_ -> recovery.isEmpty());

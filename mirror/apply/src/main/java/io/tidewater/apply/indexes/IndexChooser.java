@@ -58,6 +58,7 @@ public final class IndexChooser {
             }
             bench.delete(List.of(key));
         }
+        committer.commit(CommandedIndexes::followColumns);
         committer.commit(
                 now -> all(now).filter(this::isUseless).map(Placed::drop).toList());
         MirrorState state = committer.state();
@@ -186,7 +187,7 @@ public final class IndexChooser {
         TableState table = placed.table;
         IndexDefinition index = placed.index.definition();
         if (!index.fits(table.schema())) {
-            return true;
+            return !CommandedIndexes.stays(index, table.schema());
         }
         return !index.commanded()
                 && (committer.clockMillis() - index.usedMillis() > KEPT_UNUSED.toMillis()

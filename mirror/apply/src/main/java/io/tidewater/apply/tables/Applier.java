@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.tidewater.apply.changes.Schemas;
 import io.tidewater.apply.changes.SegmentMerger;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Staging;
+import io.tidewater.apply.indexes.CommandedIndexes;
 import io.tidewater.apply.keys.FileDirectory;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.RowFinder;
@@ -123,10 +125,11 @@ public final class Applier {
                                 .allMatch(span -> span.equals(
                                         now.pending().get(span.end().batch().value())))
                 ? List.of()
-                : Stream.concat(
+                : Streams.concat(
                                 Stream.of(new Change.Applied(
                                         spans.getLast().end().batch().value())),
-                                TableEdit.changes(edits, now.nextFileId()).stream())
+                                TableEdit.changes(edits, now.nextFileId()).stream(),
+                                CommandedIndexes.carriedOver(now, spans))
                         .toList());
     }
 

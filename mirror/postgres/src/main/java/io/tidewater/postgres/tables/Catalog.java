@@ -1,6 +1,7 @@
 package io.tidewater.postgres.tables;
 
 import io.tidewater.base.Json;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceNames;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,8 +32,17 @@ public final class Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
     /** What is kept in the store. */
-    public record Stored(int nextId, List<MirroredTable> tables, Attributes database, Optional<Set<Integer>> pending) {
-        public static final Stored EMPTY = new Stored(1, List.of(), Attributes.NONE, Optional.of(Set.of()));
+    public record Stored(
+            int nextId,
+            List<MirroredTable> tables,
+            Attributes database,
+            Optional<Set<Integer>> pending,
+            List<Absentees.Absentee> absentees) {
+        public static final Stored EMPTY = new Stored(1, List.of(), Attributes.NONE, Optional.of(Set.of()), List.of());
+
+        public Stored {
+            absentees = Objects.requireNonNullElse(absentees, List.of());
+        }
 
         /** Up to version 0.2.0 tables were copied in the order of their ids, and only the last finished one was noted. */
         public Stored orCopiedThrough(int id) {
@@ -42,7 +53,8 @@ public final class Catalog {
                     pending.or(() -> Optional.of(tables.stream()
                             .filter(table -> !table.startedEmpty() && table.id() > id)
                             .map(MirroredTable::id)
-                            .collect(Collectors.toSet()))));
+                            .collect(Collectors.toSet()))),
+                    absentees);
         }
 
         public boolean isPending(MirroredTable table) {
@@ -51,6 +63,7 @@ public final class Catalog {
     }
 
     private final MirrorWriter mirrorWriter;
+    private final Absentees absentees;
     private final Map<Long, MirroredTable> byOid = new HashMap<>();
     private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
     private final Set<Integer> pending = new HashSet<>();
@@ -66,13 +79,15 @@ public final class Catalog {
 
     public Catalog(Stored stored, MirrorWriter mirrorWriter) {
         this.mirrorWriter = mirrorWriter;
+        this.absentees = new Absentees(stored.absentees());
         this.database = stored.database();
         this.nextId = stored.nextId();
         stored.tables().forEach(table -> put(table, stored.isPending(table)));
     }
 
     public Stored stored() {
-        return new Stored(nextId, List.copyOf(byOid.values()), database, Optional.of(Set.copyOf(pending)));
+        return new Stored(
+                nextId, List.copyOf(byOid.values()), database, Optional.of(Set.copyOf(pending)), absentees.stored());
     }
 
     /** Rises whenever {@link #stored} changes. */
@@ -102,7 +117,7 @@ public final class Catalog {
             }
             int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
             return Optional.of(MirroredTable.create(id, now, true, known == null ? Set.of() : known.textColumns())
-                    .succeeding(known));
+                    .succeeding(firstIdOf(now, known)));
         });
     }
 
@@ -146,6 +161,7 @@ public final class Catalog {
         SourceTable now = notice.table().orElse(null);
         if (now == null) {
             if (known != null) {
+                absentees.add(known, false);
                 drop(known);
             }
         } else if (known == null) {
@@ -187,10 +203,13 @@ public final class Catalog {
         if (known.isPresent() || !notice.keepsDefinition()) {
             Optional<SourceView> now = notice.heading()
                     .map(heading -> new SourceView(
-                            known.map(SourceView::id).orElseGet(() -> nextId++),
+                            known.map(SourceView::id)
+                                    .or(() -> absentees.firstIdOf(notice.oid(), heading.namespace(), heading.name()))
+                                    .orElseGet(() -> nextId++),
                             notice.oid(),
                             heading,
                             notice.keepsDefinition() ? known.flatMap(SourceView::definition) : notice.definition()));
+            now.ifPresent(view -> absentees.forget(view.oid()));
             describeDatabase(database.with(SourceView.attributeName(notice.oid()), now.map(Json::text)));
         }
     }
@@ -213,6 +232,9 @@ public final class Catalog {
 
     /** Returns false if no mirrored table has this oid. */
     public boolean dropTable(long oid) {
+        if (absentees.forget(oid)) {
+            revision++;
+        }
         MirroredTable table = byOid.get(oid);
         if (table != null) {
             drop(table);
@@ -248,8 +270,14 @@ public final class Catalog {
         replace(table, String.valueOf(unfit.getMessage()), textColumns);
     }
 
-    /** Forgets every view and every table, so that each is copied when it is described again. */
-    public void dropAll() {
+    /**
+     * Forgets every view and every table, so that each is copied when it is described again.
+     *
+     * @param sameHistory whether the database is known to have gone on from the last published commit
+     */
+    public void dropAll(boolean sameHistory) {
+        byOid.values().forEach(table -> absentees.add(table, sameHistory));
+        SourceView.all(database).forEach(view -> absentees.add(view, sameHistory));
         List.copyOf(byOid.values()).forEach(this::drop);
         describeDatabase(database.withTopic(SourceView.TOPIC, Attributes.NONE));
     }
@@ -263,12 +291,19 @@ public final class Catalog {
     private void create(SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
         Integer reserved = empty ? reservedIds.remove(source) : null;
         MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
-                .succeeding(earlier);
+                .succeeding(firstIdOf(source, earlier));
+        absentees.forget(source.oid());
         put(table, !empty);
         mirrorWriter.define(table);
         if (!empty) {
             mirrorWriter.setCopying(table, true);
         }
+    }
+
+    private Optional<Integer> firstIdOf(SourceTable source, @Nullable MirroredTable earlier) {
+        return earlier == null
+                ? absentees.firstIdOf(source.oid(), source.namespace(), source.name())
+                : Optional.of(Grants.firstId(earlier.schema()));
     }
 
     private void drop(MirroredTable table) {

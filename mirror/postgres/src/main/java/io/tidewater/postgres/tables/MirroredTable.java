@@ -110,13 +110,9 @@ public record MirroredTable(
         return !lacking.isEmpty() && lacking.stream().anyMatch(group -> group.contains(leaf));
     }
 
-    /** This new table in the place of an earlier incarnation, whose grants it keeps. */
-    MirroredTable succeeding(@Nullable MirroredTable earlier) {
-        if (earlier == null) {
-            return this;
-        }
-        Attributes attributes = schema.attributes()
-                .with(Grants.FIRST_ID, Optional.of(Integer.toString(Grants.firstId(earlier.schema))));
+    /** This new table in the place of any earlier incarnation, whose grants and indexes it keeps. */
+    MirroredTable succeeding(Optional<Integer> firstId) {
+        Attributes attributes = schema.attributes().with(Grants.FIRST_ID, firstId.map(String::valueOf));
         return new MirroredTable(
                 source,
                 schema(id(), schema.version(), source, schema.sourceColumns(), attributes),
