@@ -53,7 +53,8 @@ final class Follower {
     private static final Comparator<MirrorSnapshot> AGE = Comparator.comparingLong(MirrorSnapshot::batch)
             .thenComparingLong(snapshot -> snapshot.state().version().value());
 
-    private record Loaded(Timeline timeline, Preparation preparation) {}
+    /** @param keepDiskCache see {@link Storage#beginHistory} */
+    private record Loaded(Timeline timeline, Preparation preparation, Runnable keepDiskCache) {}
 
     private final Environment environment;
     private final ObjectStore store;
@@ -61,7 +62,7 @@ final class Follower {
     private final Duration retention;
     private final FollowerOptions options;
     private final Storage storage;
-    private final DeleteVectors vectors;
+
     private final Map<Database, MirrorSnapshot> confirmed = new EnumMap<>(Database.class);
     private final List<Tail> tails =
             Stream.of(Database.values()).map(_ -> new Tail()).toList();
@@ -75,7 +76,6 @@ final class Follower {
         retention = options.retention();
         this.options = options;
         storage = new Storage(store, environment, options.memoryBytes(), options.diskBytes(), options.cacheDirectory());
-        vectors = new DeleteVectors(environment, store, options.memoryBytes() / DELETES_SHARE_OF_MEMORY);
     }
 
     Storage storage() {
@@ -98,10 +98,14 @@ final class Follower {
 
     /** Raises the marks to the heads in the store, however far behind the timeline is. */
     void readHeads() {
-        List<Chain> chains = List.of(
-                Metalog.chain(store, environment, mirror), new VersionReader(environment, store, mirror).chain());
-        List<Optional<Entry>> heads = environment.inParallel(chains, Chain::head);
+
+        List<Optional<Entry>> heads = environment.inParallel(chains(), Chain::head);
         Streams.forEachPair(heads.stream(), tails.stream(), (head, tail) -> head.ifPresent(tail::add));
+    }
+
+    private List<Chain> chains() {
+        return List.of(
+                Metalog.chain(store, environment, mirror), new VersionReader(environment, store, mirror).chain());
     }
 
     boolean holdsAllHeardOf(Database database) {
@@ -167,6 +171,8 @@ final class Follower {
             loaded = null;
             old.timeline.caches().release();
         }
+        // No cache outlives a timeline, since a restored bucket gives the same names to other objects.
+        var vectors = new DeleteVectors(environment, store, options.memoryBytes() / DELETES_SHARE_OF_MEMORY);
         var timeline = new Timeline(
                 new VersionReader(environment, store, mirror),
                 Metalog.chain(store, environment, mirror),
@@ -175,10 +181,11 @@ final class Follower {
                 environment,
                 tails,
                 this::noteConfirmed);
+        Runnable keepDiskCache = storage.beginHistory(chains(), timeline::heads);
         for (Database database : Database.values()) {
             noteConfirmed(database, timeline.snapshot(database));
         }
-        loaded = new Loaded(timeline, new Preparation(timeline));
+        loaded = new Loaded(timeline, new Preparation(timeline), keepDiskCache);
     }
 
     /** Moves {@code live} to the newest version, once its files are warm, and frees those that it no longer needs. */
@@ -211,6 +218,7 @@ final class Follower {
             sweptNanos = environment.nanoTime();
             History history = timeline.history();
             history.at(timeline.caches(), history.headBatch()).sweepCaches();
+            now.keepDiskCache.run();
             now.preparation.warmRecentFiles(limit.dividedBy(4));
         }
     }
@@ -244,6 +252,11 @@ final class Follower {
         } catch (StoreException e) {
             LOG.info("This node's pins stay in the store. {}", e.getMessage());
         }
+    }
+
+    /** For a node that stops. While it runs, {@link #followVersions} does this every few seconds. */
+    void keepDiskCache() {
+        current().ifPresent(now -> now.keepDiskCache.run());
     }
 
     /** Returns false if there was nothing to do. */

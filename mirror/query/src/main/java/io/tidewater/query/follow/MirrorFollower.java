@@ -270,6 +270,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         threads.forEach(Thread::interrupt);
         threads.forEach(Uninterruptibles::joinUninterruptibly);
         agreeing.ifPresent(now -> now.keeper.leave());
+        follower.keepDiskCache();
         follower.unpin();
     }
 

@@ -41,6 +41,7 @@ final class Timeline {
     private final HeadCheck versions;
     private volatile History history;
     private volatile MirrorState newestVersion;
+    private volatile Optional<Entry> newestVersionEntry;
     private volatile MirrorSnapshot live;
     private volatile MirrorSnapshot applied;
     private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
@@ -60,6 +61,7 @@ final class Timeline {
         this.caches = caches;
         adoptedNanos = environment.nanoTime();
         newestVersion = reader.poll();
+        newestVersionEntry = reader.lastEntry();
         history = History.load(newestVersion, metalogChain, maxBatchBytes);
         live = history.served(caches);
         appliedSchemas = Schemas.applied(newestVersion);
@@ -90,6 +92,11 @@ final class Timeline {
     /** It may not be confirmed yet. */
     MirrorState newestVersion() {
         return newestVersion;
+    }
+
+    /** The last entry that it has followed in each log, in the order of {@link Database}. */
+    List<Optional<Entry>> heads() {
+        return List.of(history.head(), newestVersionEntry);
     }
 
     HeadCheck headCheck(Database database) {
@@ -182,6 +189,7 @@ final class Timeline {
             Schemas schemas = Schemas.applied(version);
             appliedSchemas = schemas.equals(appliedSchemas) ? appliedSchemas : schemas;
         }
+        newestVersionEntry = Optional.of(entry);
         newestVersion = version;
         applied = targets(caches, version, appliedSchemas);
         genuineApplied.followed(entry, applied);

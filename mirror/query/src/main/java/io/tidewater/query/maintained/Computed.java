@@ -1,5 +1,6 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.pgwire.PgException;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
 import java.util.ArrayList;
@@ -21,6 +22,12 @@ record Computed(Numbering rows, List<@Nullable Object> values) {
     /** In place of a value whose computation fails. A run that takes such a row must not use the shape. */
     static final Object FAILED = new Failure();
 
+    /**
+     * Only an error of this class follows from the row alone, and so recurs when the row is taken away. Any other, such as
+     * a lack of stack or memory, ends the shape.
+     */
+    private static final String DATA_EXCEPTION = "22";
+
     private record Failure() {}
 
     static Computed of(Numbering rows, IntFunction<@Nullable Object> ofRow) {
@@ -28,7 +35,12 @@ record Computed(Numbering rows, List<@Nullable Object> values) {
         for (int id = 0; id < rows.count(); id++) {
             try {
                 values.add(ofRow.apply(rows.firstRow(id)));
-            } catch (RuntimeException _) {
+            } catch (ArithmeticException _) {
+                values.add(FAILED);
+            } catch (PgException e) {
+                if (!e.state().code().startsWith(DATA_EXCEPTION)) {
+                    throw e;
+                }
                 values.add(FAILED);
             }
         }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -265,6 +266,22 @@ public final class ShopHistory {
         commit(1 + random.nextInt(size));
         written.publish(0);
         letApplyStep();
+    }
+
+    /** Writes an order that has only these values, and serves it. */
+    public void putOrder(long id, long account, long qty) {
+        Table orders = tables.get(2);
+        written.begin();
+        orders.put(
+                orders.rows.containsKey(List.<Object>of(id)) ? "update" : "insert",
+                Arrays.asList(id, account, null, null, qty, null, 0L, null));
+        written.publish(0);
+    }
+
+    public void deleteOrder(long id) {
+        written.begin();
+        tables.get(2).delete(List.of(id));
+        written.publish(0);
     }
 
     public void truncateOrders() {

@@ -141,6 +141,21 @@ class MaintainedQueriesTest {
     }
 
     @Test
+    void aDeletedRowWithTheLeastBigintIsNotTakenForOneThatFails() throws SQLException {
+        start(follower, EAGER);
+        String sql = "SELECT count(*), sum(least(id, 0)), sum(100 / (qty + 1)) FROM orders WHERE account = ?::int";
+        history.putOrder(Long.MIN_VALUE, 77, 1);
+        history.putOrder(1000, 77, 1);
+        history.putOrder(1001, 77, -1);
+        runUntilHit(sql);
+
+        history.deleteOrder(Long.MIN_VALUE);
+        assertThat(outcome(live, sql, List.of(77))).containsExactly("ERROR 22012");
+        history.deleteOrder(1001);
+        assertThat(outcome(live, sql, List.of(77))).containsExactly("1|0|50");
+    }
+
+    @Test
     void aWindowOfWholeHoursKeepsTotalsAndAFinerOneGetsItsOwnShape() throws SQLException {
         start(follower, EAGER);
         String sql = "SELECT count(*) FROM lines WHERE at >= ?::timestamptz";

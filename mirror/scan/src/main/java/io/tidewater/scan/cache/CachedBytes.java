@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ public final class CachedBytes implements FileBytes {
     private record Piece(ByteRange range, Slot<Block> slot, AtomicBoolean asked) {}
 
     private final Storage storage;
+    private final UUID history;
     private final DataFile file;
     private final BooleanSupplier recent;
     private final Supplier<HashCode> identity = Suppliers.memoize(this::identity);
@@ -48,6 +50,7 @@ public final class CachedBytes implements FileBytes {
     /** @param recent see {@link BoundedCache#newSlot(BooleanSupplier)} */
     public CachedBytes(Storage storage, DataFile file, BooleanSupplier recent) {
         this.storage = storage;
+        history = storage.history();
         this.file = file;
         this.recent = recent;
         if (size() > MAX_IN_MEMORY_BYTES) {
@@ -224,9 +227,10 @@ public final class CachedBytes implements FileBytes {
         return size() <= MAX_IN_MEMORY_BYTES || range.length() <= MAX_IN_MEMORY_PIECE_BYTES;
     }
 
-    /** More than the object's name, which a restored or new bucket may give to other bytes. */
+    /** See {@link Provenance}. */
     private HashCode identity() {
         var description = new ByteOutput();
+        description.writeString(history.toString());
         description.writeString(key());
         file.writeWithoutObject(description);
         return Hashing.sha256().hashBytes(description.array(), 0, description.size());

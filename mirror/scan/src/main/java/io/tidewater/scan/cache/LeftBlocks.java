@@ -3,6 +3,7 @@ package io.tidewater.scan.cache;
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tidewater.log.Chain;
 import io.tidewater.scan.cache.BoundedCache.Slot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -20,16 +22,21 @@ import java.util.function.Supplier;
 final class LeftBlocks {
     private final Map<HashCode, List<Slot<DiskBlock>>> byFile = new ConcurrentHashMap<>();
 
-    /** Deletes whatever else is there, and returns the highest serial number. */
+    private volatile Optional<Provenance> provenance = Optional.empty();
+
+    /** Deletes whatever else is there, such as blocks of unknown provenance. Returns the highest serial number left. */
     long gather(Path directory, BoundedCache disk) throws IOException {
+        provenance = Provenance.read(directory);
+        long lastSerial = provenance.map(Provenance::lastSerial).orElse(0L);
         Files.createDirectories(directory);
         List<DiskBlock> blocks = new ArrayList<>();
         for (Path path : MoreFiles.listFiles(directory)) {
-            Optional<DiskBlock> block =
-                    DiskBlock.at(directory, path.getFileName().toString());
+            Optional<DiskBlock> block = DiskBlock.at(
+                            directory, path.getFileName().toString())
+                    .filter(found -> found.serial() <= lastSerial);
             if (block.isPresent()) {
                 blocks.add(block.get());
-            } else {
+            } else if (!path.endsWith(Provenance.FILE)) {
                 MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }
@@ -39,7 +46,18 @@ final class LeftBlocks {
             slot.put(block);
             byFile.computeIfAbsent(block.file(), _ -> new ArrayList<>()).add(slot);
         }
-        return blocks.isEmpty() ? 0 : blocks.getLast().serial();
+        return lastSerial;
+    }
+
+    /** The history that they are from, if it led to these logs. Otherwise, and when asked again, it deletes them. */
+    Optional<UUID> keepIfFrom(List<Chain> logs) {
+        Optional<UUID> history = provenance.filter(known -> known.ledTo(logs)).map(Provenance::history);
+        provenance = Optional.empty();
+        if (history.isEmpty()) {
+            byFile.values().forEach(slots -> slots.forEach(Slot::clear));
+            byFile.clear();
+        }
+        return history;
     }
 
     /** Hands the file's blocks over to the caller, who must cache or evict each. */

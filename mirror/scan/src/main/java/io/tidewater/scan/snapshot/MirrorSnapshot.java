@@ -181,9 +181,12 @@ public final class MirrorSnapshot implements Snapshot {
 
     @Override
     public Object contents(int tableId) {
-        return schemas.copying().contains(tableId)
-                ? position().value()
-                : parts(tableId).contents();
+        // Each loading of the logs has caches of its own. After a restore, names and positions come again.
+        return List.of(
+                caches,
+                schemas.copying().contains(tableId)
+                        ? position().value()
+                        : parts(tableId).contents());
     }
 
     public TableParts parts(int tableId) {

@@ -28,6 +28,8 @@ class CachedBytesTest {
     Path directory;
 
     private final MemoryStore store = new MemoryStore();
+    private final SeededEnvironment environment = new SeededEnvironment(1);
+    private Runnable keepDiskCache = () -> {};
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -79,6 +81,21 @@ class CachedBytesTest {
     }
 
     @Test
+    void blocksWrittenSinceTheirProvenanceWasNotedAreNotTakenFromTheDisk() {
+        DataFile file = stored("file", 3 * MB, new Random(1));
+        var bytes = new CachedBytes(restart(8 * MB), file);
+        bytes.read(0, MB);
+        keepDiskCache.run();
+        bytes.read(MB, MB);
+        keepDiskCache = () -> {};
+
+        Storage afterCrash = restart(8 * MB);
+        new CachedBytes(afterCrash, file).read(0, 2 * MB);
+
+        assertThat(afterCrash.bytesFetched()).isEqualTo(MB);
+    }
+
+    @Test
     void historyCannotEvictARecentFileUntilThatHasAged() {
         Storage storage = restart(8 * MB);
         var isRecent = new AtomicBoolean(true);
@@ -97,7 +114,10 @@ class CachedBytesTest {
     }
 
     private Storage restart(long diskBytes) {
-        return new Storage(store, new SeededEnvironment(1), MB, diskBytes, directory);
+        keepDiskCache.run();
+        var storage = new Storage(store, environment, MB, diskBytes, directory);
+        keepDiskCache = storage.beginHistory(List.of(), List::of);
+        return storage;
     }
 
     private DataFile stored(String name, int size, Random random) {
