@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forces each race of the protocol. The stage checks every promise at every write, whatever else a test asserts. */
 class RacesTest {
+    /** Files outlast the retention by this much, for reads that begin on a version that has just been replaced. */
+    private static final Duration GRACE = Stage.RETENTION.dividedBy(2);
+
     private final Stage stage = new Stage();
     private final Stage.CaptureNode capture = stage.new CaptureNode();
     private final Stage.ApplyNode first = stage.new ApplyNode("first");
@@ -328,10 +331,22 @@ class RacesTest {
                         stage.run(Stage.RETENTION.minusSeconds(3), capture, first);
                     }))
                     .hasValue(position);
-            stage.run(Duration.ofSeconds(10), capture, first);
+            stage.run(GRACE.plusSeconds(10), capture, first);
         });
 
         assertThat(tooLate).isEmpty();
+    }
+
+    @Test
+    void aReadThatBeginsOnAReplacedVersionHasTheWholeRetention() {
+        Stage.QueryNode paused = stage.new QueryNode();
+        paused.step();
+        stage.write(2, 4);
+        stage.run(GRACE.minusSeconds(1), capture, first);
+
+        OptionalLong answer = paused.read(Database.LIVE, () -> stage.run(Stage.RETENTION.minusSeconds(1), capture, first));
+
+        assertThat(answer).hasValue(stage.source.position());
     }
 
     @Test
@@ -344,7 +359,7 @@ class RacesTest {
                 Verb.CREATE, "versions/", () -> stage.environment.sleep(Stage.RETENTION.multipliedBy(2)), Fault.NONE);
         first.worker.step(Duty.APPLY);
 
-        stage.run(Stage.RETENTION.minusSeconds(3), capture, first);
+        stage.run(Stage.RETENTION.plus(GRACE).minusSeconds(3), capture, first);
         assertThat(stage.ledger.get(file)).isPresent();
         stage.run(Duration.ofSeconds(5), capture, first);
         assertThat(stage.ledger.get(file)).isEmpty();

@@ -62,7 +62,8 @@ public final class Ledger implements ObjectStore {
         this.source = source;
         this.nanos = nanos;
         this.onViolation = onViolation;
-        tablesRetentionMillis = tablesRetention.toMillis();
+        // A read may begin on a version that was replaced half a retention ago.
+        tablesRetentionMillis = tablesRetention.toMillis() * 3 / 2;
         changesRetentionMillis = changesRetention.toMillis();
         tables = new StoredTables(store, source);
     }

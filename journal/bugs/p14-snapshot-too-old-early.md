@@ -1,0 +1,14 @@
+# `72000` before the retention had passed
+
+**How it showed.** A block that had lasted 27 s of a 30 s retention got `72000`, on a node that had been paused just before it began (the outside check `snapshot-too-old-early`).
+
+**Cause.** A read may begin on a version that was replaced up to half a retention ago, but files were deleted one retention after that replacement. The committer also counted a pause between dating an entry and sending it as time that readers had had.
+
+**Fix.** Cleanup waits for the retention and that half, which both sides take from `Condemned.grace`. The committer stops the log's clock from the moment that it dates an entry.
+
+**Tests.** `RacesTest.aReadThatBeginsOnAReplacedVersionHasTheWholeRetention`, and the simulation's ledger, which now demands the longer time for every deletion. Two tests in `RacesTest` wait for a file to go, and now wait for the grace too.
+The committer's pause has no test, since the simulation pauses only at calls.
+
+**Cost.** Replaced files stay 22.5 minutes by default, where they stayed 15.
+
+**Failed try.** A grace of at most a minute kept less, but made reads wait for the store after a minute's outage.
