@@ -11,7 +11,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
-import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.S3ObjectStore;
@@ -46,8 +45,8 @@ import org.postgresql.core.QueryExecutorBase;
 class AgreementIT {
     private static final String READ = "SELECT n, tidewater_position() FROM t";
 
-    /** The source's last position, which one test moves. */
-    private static long position = 2;
+    /** The source's last position. */
+    private static final long POSITION = 2;
 
     private static TestCluster cluster;
     private static ClusterConfig config;
@@ -68,7 +67,7 @@ class AgreementIT {
             update(source, "CREATE TABLE t (n integer PRIMARY KEY)");
             update(source, "INSERT INTO t VALUES (7)");
             try (Connection live = cluster.mirrorAfter("live", source)) {
-                assertThat(rows(live, READ)).containsExactly("7|" + position);
+                assertThat(rows(live, READ)).containsExactly("7|" + POSITION);
             }
         }
     }
@@ -91,52 +90,32 @@ class AgreementIT {
             cluster.local().kill("store-1");
             cluster.awaitStatus(status -> status.problems().toString().contains("Cannot follow the metalog"));
 
-            assertThat(rows(first, "SELECT tidewater_position()")).containsExactly(Long.toString(position));
-            assertThat(rows(second, "SELECT tidewater_position()")).containsExactly(Long.toString(position));
+            assertThat(rows(first, "SELECT tidewater_position()")).containsExactly(Long.toString(POSITION));
+            assertThat(rows(second, "SELECT tidewater_position()")).containsExactly(Long.toString(POSITION));
         }
     }
 
     @Test
-    void aNodeThatWasLeftOutAnswersOnlyOnceTheOthersAreDeclaredGone() throws SQLException {
+    void aNodeThatWasLeftOutTakesOverFromTheLastMember() throws SQLException {
         cluster.local().freeze("query-2", true);
-        assertThat(read("query-1")).containsExactly("7|" + position);
-        assertThat(cluster.run("forget-query-nodes").err()).contains("query-1", "still runs");
+        assertThat(read("query-1")).containsExactly("7|" + POSITION);
+        cluster.awaitStatus(_ -> membership().replaceable());
         cluster.local().kill("query-1");
         cluster.local().freeze("query-2", false);
 
-        assertThatThrownBy(() -> read("query-2"))
-                .isInstanceOfSatisfying(
-                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P03"))
-                .hasMessageContaining("tidewater forget-query-nodes");
-
-        try (Connection source = cluster.source();
-                Connection live = connect("query-2")) {
-            update(live, "SET tidewater.read_when_cut_off = on");
-            List<String> before = rows(live, READ);
-            update(source, "CREATE TABLE later (n integer PRIMARY KEY)");
-            position++;
-            cluster.awaitStatus(status -> status.nodes().stream()
-                    .anyMatch(node ->
-                            node.gauges().getOrDefault(Gauges.LIVE_POSITION, 0).longValue() == position));
-            assertThat(rows(live, READ))
-                    .as("a position that no member has recorded")
-                    .isEqualTo(before);
-        }
-
-        cluster.run("forget-query-nodes").succeeded();
-        assertThat(read("query-2")).containsExactly("7|" + position);
+        assertThat(read("query-2")).containsExactly("7|" + POSITION);
     }
 
     @Test
     void theLastMemberReturnsOnAnEmptyFolder() throws SQLException, IOException {
         cluster.local().kill("query-1");
-        assertThat(read("query-2")).containsExactly("7|" + position);
+        assertThat(read("query-2")).containsExactly("7|" + POSITION);
         cluster.local().kill("query-2");
         MoreFiles.deleteRecursively(config.node("query-2").dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
 
         cluster.run("start", "query-2").succeeded();
 
-        assertThat(read("query-2")).containsExactly("7|" + position);
+        assertThat(read("query-2")).containsExactly("7|" + POSITION);
     }
 
     @Test
@@ -175,7 +154,7 @@ class AgreementIT {
                                 SQLException.class,
                                 e -> assertThat(e.getSQLState()).isEqualTo("08006"));
                 try (Connection second = balancer.connect()) {
-                    assertThat(rows(second, READ)).containsExactly("7|" + position);
+                    assertThat(rows(second, READ)).containsExactly("7|" + POSITION);
                 }
             } finally {
                 cluster.local().freeze("query-1", false);
@@ -229,8 +208,8 @@ class AgreementIT {
 
         try (var stranger = new PeerLinks(anonymous);
                 var peer = new PeerLinks(ClusterTls.forClient(config).context())) {
-            assertThat(stranger.isRunning(member)).isFalse();
-            assertThat(peer.isRunning(member)).isTrue();
+            assertThat(stranger.occupant(member)).isEmpty();
+            assertThat(peer.occupant(member)).contains(member);
         }
     }
 

@@ -34,10 +34,11 @@ public final class ForgetQueryNodesCommand implements Runnable {
         }
         try (var links = new PeerLinks(ClusterTls.forClient(config).context())) {
             List<Member> running =
-                    now.settled().stream().filter(links::isRunning).toList();
+                    now.settled().stream().filter(links::mayBeRunning).toList();
             if (!running.isEmpty()) {
-                throw new UserError("%s still runs. Stop it, or let the other query nodes reach its port."
-                        .formatted(running.getFirst()));
+                throw new UserError(
+                        "%s still runs, or is paused: its port is open. Stop it, or let the other query nodes reach its port."
+                                .formatted(running.getFirst()));
             }
         }
         if (!log.propose(now.vacated()).isVacant()) {

@@ -60,7 +60,8 @@ final class QueryNodes {
     MirrorFollower run(Host host, ObjectStore store) {
         UUID machine = machines.computeIfAbsent(host.name(), _ -> host.newId());
         var self = new Member(host.name(), host.newId(), machine.toString(), 0, List.of(machine));
-        var peering = new MirrorFollower.Peering(self, peers.connect(host), random.nextDouble() < plan.seatShare());
+        var peering = new MirrorFollower.Peering(
+                self, peers.connect(host), random.nextDouble() < plan.seatShare(), plan.queryNodes() > 1);
         // A twin has pins of its own.
         var follower = new MirrorFollower(
                 host,
@@ -123,13 +124,13 @@ final class QueryNodes {
     }
 
     /**
-     * What the operator does if no settled member can return: each is dead, and its node has moved to another machine or may
-     * take no seat. No other fault may need it.
+     * What the operator does if no settled member can return or be replaced: each is dead, and its node has moved to another
+     * machine. No other fault may need it.
      */
     void forgetIfLost(Host operator, ObjectStore store) {
         var log = new MembershipLog(store, operator);
         Membership now = log.newest(Membership.NONE);
-        if (!now.isVacant() && now.settled().stream().allMatch(this::isLost)) {
+        if (!now.isVacant() && !now.replaceable() && now.settled().stream().allMatch(this::isLost)) {
             var _ = log.propose(now.vacated());
         }
     }
@@ -144,7 +145,7 @@ final class QueryNodes {
 
     private boolean isLost(Member member) {
         return all.stream().noneMatch(process -> process.member.equals(member) && process.host.isAlive())
-                && (plan.seatShare() < 1 || !member.claims().contains(machines.get(member.name())));
+                && !member.claims().contains(machines.get(member.name()));
     }
 
     private Duration keepMembership(QueryProcess process) {

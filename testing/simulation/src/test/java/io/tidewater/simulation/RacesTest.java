@@ -344,7 +344,8 @@ class RacesTest {
         stage.write(2, 4);
         stage.run(GRACE.minusSeconds(1), capture, first);
 
-        OptionalLong answer = paused.read(Database.LIVE, () -> stage.run(Stage.RETENTION.minusSeconds(1), capture, first));
+        OptionalLong answer =
+                paused.read(Database.LIVE, () -> stage.run(Stage.RETENTION.minusSeconds(1), capture, first));
 
         assertThat(answer).hasValue(stage.source.position());
     }

@@ -51,7 +51,8 @@ public final class Cleaner {
 
     /** Returns whether more is due. */
     public boolean step() {
-        long due = committer.clockMillis() - tablesRetention.plus(Condemned.grace(tablesRetention)).toMillis();
+        long due = committer.clockMillis()
+                - tablesRetention.plus(Condemned.grace(tablesRetention)).toMillis();
         List<String> objects = new ArrayList<>();
         long through = 0;
         for (Map.Entry<Long, Condemned> entry : committer.state().condemned().entrySet()) {

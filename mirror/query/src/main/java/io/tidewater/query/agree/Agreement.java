@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round counts only if all members answer under the same membership, so one member that has moved on ends the old
  * one. Waiting reads share the next round, and a lone member needs none. While there are no members, reads go by the
- * store's head, and a round is a look at the store to see that there are still none.
+ * store's head, and a round is a look at the store to see that there are still none. A round under a watched membership
+ * ends with such a look too, after its last reply, so whoever replaces it finds all that it recorded in the store.
  */
 public final class Agreement {
     /**
@@ -41,8 +45,12 @@ public final class Agreement {
      * A round that has waited for so many {@link #pulse}s.
      *
      * @param calling the silent members that have answered before, and whose own calls still arrive
+     * @param failed the members to which a call has failed, where a slow one only keeps it waiting
      */
-    record Stall(Membership membership, List<Member> silent, List<Member> calling, int pulses) {}
+    record Stall(Membership membership, List<Member> silent, List<Member> calling, Set<Member> failed, int pulses) {}
+
+    /** Reads wait for a look, so it is sent again as soon as it is slower than most. */
+    private static final Duration LOOK_PATIENCE = Duration.ofMillis(75);
 
     /** A member calls the others at every pulse. */
     private static final int PULSES_BETWEEN_CALLS = 4;
@@ -52,7 +60,9 @@ public final class Agreement {
         final CompletableFuture<Agreed> result;
         final Map<Member, Note> replies = new LinkedHashMap<>();
         final List<Member> toCall;
+        final Set<Member> failed = new HashSet<>();
         boolean looking;
+        boolean looked;
         int pulses;
 
         Round(Membership membership, CompletableFuture<Agreed> result) {
@@ -162,6 +172,7 @@ public final class Agreement {
                     round.membership,
                     silent,
                     silent.stream().filter(this::isCalling).toList(),
+                    Set.copyOf(round.failed),
                     round.pulses);
         });
     }
@@ -235,13 +246,6 @@ public final class Agreement {
     }
 
     private void send(Round round) {
-        if (round.membership.isVacant()) {
-            if (!round.looking) {
-                round.looking = true;
-                deferred.add(() -> environment.io().execute(() -> look(round)));
-            }
-            return;
-        }
         if (records() && round.toCall.remove(self)) {
             round.replies.put(self, note(null, true));
         }
@@ -261,18 +265,23 @@ public final class Agreement {
     private void look(Round round) {
         Membership found;
         try {
-            found = log.newest(round.membership);
+            found = environment.hedged(LOOK_PATIENCE, () -> log.newest(round.membership));
         } catch (RuntimeException _) {
             // The next pulse tries again, and the keeper's own looks report the cause.
             locked(() -> round.looking = false);
             return;
         }
-        locked(() -> moveTo(found) || finishIfAgreed(round));
+        locked(() -> {
+            round.looked = true;
+            return moveTo(found) || finishIfAgreed(round);
+        });
     }
 
     private boolean onReply(Round round, Member member, @Nullable Note reply) {
         if (reply != null) {
             hear(reply);
+        } else {
+            round.failed.add(member);
         }
         if (reply == null
                 || !reply.recorded()
@@ -291,6 +300,13 @@ public final class Agreement {
         if (!round.equals(running)
                 || round.replies.size()
                         < under.settled().size() + under.joining().size()) {
+            return false;
+        }
+        if (under.needsStore() && !round.looked) {
+            if (!round.looking) {
+                round.looking = true;
+                deferred.add(() -> environment.io().execute(() -> look(round)));
+            }
             return false;
         }
         List<Long> floors = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.tidewater.query.agree;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,9 +14,17 @@ import java.util.stream.Stream;
  * @param founded the number of the latest membership that kept no member of the one before
  * @param settled know every position that has been served. There is one at least, unless there are no members at all.
  * @param joining record positions, but may not know those from before they joined
+ * @param watched a round ends only once the store has shown that this is still the newest. It has one settled member.
+ * @param replaceable it is watched, and every earlier one is too or cannot agree again, so anyone may end it
  */
-public record Membership(long number, long founded, List<Member> settled, List<Member> joining) {
-    public static final Membership NONE = new Membership(0, 0, List.of(), List.of());
+public record Membership(
+        long number,
+        long founded,
+        List<Member> settled,
+        List<Member> joining,
+        @JsonInclude(Include.NON_DEFAULT) boolean watched,
+        @JsonInclude(Include.NON_DEFAULT) boolean replaceable) {
+    public static final Membership NONE = new Membership(0, 0, List.of(), List.of(), false, false);
 
     public boolean isVacant() {
         return settled.isEmpty();
@@ -24,27 +34,41 @@ public record Membership(long number, long founded, List<Member> settled, List<M
         return plus(settled, joining);
     }
 
+    /** Whether each round ends with a look at the store. */
+    boolean needsStore() {
+        return watched || isVacant();
+    }
+
     boolean has(Member member) {
         return settled.contains(member) || joining.contains(member);
     }
 
-    /** Only for one who knows that a settled member is dead or records no more, or that there is none. */
-    Membership foundedBy(Member founder) {
-        return new Membership(number + 1, number + 1, List.of(founder), List.of());
+    /** Only for one who knows that a settled member is dead or records no more, that there is none, or that it is replaceable. */
+    Membership foundedBy(Member founder, boolean replaceable) {
+        return new Membership(number + 1, number + 1, List.of(founder), List.of(), replaceable, replaceable);
     }
 
     /** On the same condition as {@link #foundedBy}. */
     public Membership vacated() {
-        return new Membership(number + 1, number + 1, List.of(), List.of());
+        return new Membership(number + 1, number + 1, List.of(), List.of(), false, false);
+    }
+
+    /**
+     * The next of two steps, to watched and then to replaceable, and only for the lone settled member. One step would not do,
+     * since the member could go on under the membership before it, unaware that its step had landed and been followed.
+     */
+    Membership opening() {
+        return new Membership(number + 1, founded, settled, joining, true, watched);
     }
 
     Membership joinedBy(Member newcomer) {
-        return new Membership(number + 1, founded, settled, plus(joining, List.of(newcomer)));
+        return new Membership(number + 1, founded, settled, plus(joining, List.of(newcomer)), watched, replaceable);
     }
 
     /** Only for a joining member that has finished a round under this membership. */
     Membership settling(Member member) {
-        return new Membership(number + 1, founded, plus(settled, List.of(member)), minus(joining, List.of(member)));
+        return new Membership(
+                number + 1, founded, plus(settled, List.of(member)), minus(joining, List.of(member)), false, false);
     }
 
     /** Anyone may remove any members, as long as a settled one stays. */
@@ -52,7 +76,7 @@ public record Membership(long number, long founded, List<Member> settled, List<M
         if (gone.containsAll(settled)) {
             throw new IllegalArgumentException("No settled member would stay");
         }
-        return new Membership(number + 1, founded, minus(settled, gone), minus(joining, gone));
+        return new Membership(number + 1, founded, minus(settled, gone), minus(joining, gone), watched, replaceable);
     }
 
     private static List<Member> plus(List<Member> first, List<Member> second) {

@@ -8,12 +8,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Changes the membership: founds one, joins it, removes silent members, and leaves. Clocks decide only when a change is
  * tried. Each is written to the store before anyone acts on it, so the old membership goes on while the store is away.
+ *
+ * <p>A member that is left alone makes itself replaceable. Its reads then wait for the store, but no other node depends on
+ * its return.
  */
 public final class MembershipKeeper {
     public static final Duration PULSE = Duration.ofMillis(20);
@@ -44,7 +48,14 @@ public final class MembershipKeeper {
     private static final Duration LOOK_PERIOD = Duration.ofSeconds(2);
     private static final Duration LOOK_PERIOD_WHEN_STALLED = Duration.ofMillis(250);
     private static final Duration TROUBLE = Duration.ofSeconds(1);
-    private static final Duration MAX_PAUSE_BEFORE_JOINING = Duration.ofSeconds(8);
+    private static final Duration MAX_PAUSE_BEFORE_JOINING = Duration.ofMinutes(1);
+
+    /** The pause has grown to this after six seats were lost in a row. */
+    private static final Duration PAUSE_OF_AN_OUTCAST = Duration.ofSeconds(12);
+
+    /** A member that was only slow is back by then, and reads need not have waited for the store meanwhile. */
+    private static final Duration PAUSE_BEFORE_OPENING = Duration.ofSeconds(1);
+
     private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(10);
 
     /** For a member that was only slow. Every node has a connection to it, and would need a new one to its replacement. */
@@ -53,12 +64,16 @@ public final class MembershipKeeper {
     /** A node that has kept its seat for so long can be called, so if it loses the seat it joins again at once. */
     private static final Duration STEADY = Duration.ofSeconds(1);
 
+    /** Nodes that cannot call a lone member take longer to learn of it. */
+    private static final Duration STEADY_ALONE = Duration.ofSeconds(10);
+
     private final Agreement agreement;
     private final Member self;
     private final MembershipLog log;
     private final Runnable readHeads;
     private final Environment environment;
     private final boolean wantsSeat;
+    private final BooleanSupplier mayBeReplaced;
     private volatile long refusedUntilNanos;
     private volatile boolean hasSettled;
     private volatile boolean foundSeatsFull;
@@ -68,28 +83,40 @@ public final class MembershipKeeper {
     private long joinedNanos;
     private long seatedNanos;
     private long seatsFullNanos;
+    private long openingNanos;
     private long pulses;
-    private Duration pauseBeforeJoining = Duration.ZERO;
+    private volatile Duration pauseBeforeJoining = Duration.ZERO;
 
-    /** @param readHeads raises the marks to the heads of the logs in the store */
+    /**
+     * @param readHeads raises the marks to the heads of the logs in the store
+     * @param mayBeReplaced whether there are other nodes that could take over from this one
+     */
     public MembershipKeeper(
-            Agreement agreement, MembershipLog log, Runnable readHeads, boolean wantsSeat, Environment environment) {
+            Agreement agreement,
+            MembershipLog log,
+            Runnable readHeads,
+            boolean wantsSeat,
+            BooleanSupplier mayBeReplaced,
+            Environment environment) {
         this.agreement = agreement;
         self = agreement.self();
         this.log = log;
         this.readHeads = readHeads;
         this.wantsSeat = wantsSeat;
+        this.mayBeReplaced = mayBeReplaced;
         this.environment = environment;
         refusedUntilNanos = environment.nanoTime();
         seatsFullNanos = environment.nanoTime() - SEAT_KEPT.toNanos();
         joinedNanos = environment.nanoTime();
+        openingNanos = environment.nanoTime();
     }
 
     /** To be called every {@link #PULSE}. It does not wait for the store. */
     public void pulse() {
         pulses++;
         Membership now = agreement.membership();
-        boolean roundIsDue = pulses % CLIENT_PULSES == 0 || now.has(self) || !agreement.hasAgreedUnder(now);
+        boolean roundIsDue =
+                pulses % CLIENT_PULSES == 0 || (now.has(self) && !now.watched()) || !agreement.hasAgreedUnder(now);
         if (agreement
                 .pulse(roundIsDue)
                 .filter(stall -> stall.pulses() >= PULSES_TO_REMOVE)
@@ -111,12 +138,13 @@ public final class MembershipKeeper {
         if (now.settled().contains(self)) {
             hasSettled = true;
             seatedNanos = environment.nanoTime();
-            if (environment.nanoTime() - joinedNanos > STEADY.toNanos()) {
+            if (seatedNanos - joinedNanos > (now.settled().size() > 1 ? STEADY : STEADY_ALONE).toNanos()) {
                 pauseBeforeJoining = Duration.ZERO;
             }
         }
         Optional<Stall> stall = agreement.stall().filter(found -> found.pulses() >= PULSES_TO_REMOVE);
-        Optional<Membership> change = hasLooked ? stall.flatMap(this::mend).or(() -> enter(now)) : Optional.empty();
+        Optional<Membership> change =
+                hasLooked ? stall.flatMap(this::mend).or(() -> enter(now)).or(() -> open(now)) : Optional.empty();
         Duration period = stall.isPresent() ? LOOK_PERIOD_WHEN_STALLED : LOOK_PERIOD;
         if (change.isPresent()) {
             try {
@@ -175,7 +203,12 @@ public final class MembershipKeeper {
 
     /** Whether it can order reads, and has taken a seat if one was free when it started. */
     public boolean isReady() {
-        return hasLooked && !isStalled() && (hasSettled || foundSeatsFull || !mayPropose());
+        return hasLooked && !isStalled() && (hasSettled || foundSeatsFull || !maySit());
+    }
+
+    /** Whether it has lost every seat that it took lately, and so waits long before it takes the next. */
+    public boolean isOutcast() {
+        return pauseBeforeJoining.compareTo(PAUSE_OF_AN_OUTCAST) >= 0;
     }
 
     public boolean isStalled() {
@@ -185,10 +218,11 @@ public final class MembershipKeeper {
     /** Why the running round does not end. */
     public String obstacle() {
         Stall stall = agreement.stall().orElse(null);
-        if (stall == null || stall.membership().isVacant() || stall.silent().contains(self)) {
+        if (stall == null || stall.silent().isEmpty() || stall.silent().contains(self)) {
             return "the store does not answer";
         }
-        if (!stall.silent().containsAll(stall.membership().settled())) {
+        if (stall.membership().replaceable()
+                || !stall.silent().containsAll(stall.membership().settled())) {
             return "%s does not answer, and has not been left out, which takes the store".formatted(stall.silent());
         }
         return "it reaches none of the query nodes that order reads, %s. Start or reconnect one. If they have all stopped for good, run `tidewater forget-query-nodes`"
@@ -196,7 +230,11 @@ public final class MembershipKeeper {
     }
 
     private boolean mayPropose() {
-        return wantsSeat && environment.nanoTime() - refusedUntilNanos >= 0;
+        return environment.nanoTime() - refusedUntilNanos >= 0;
+    }
+
+    private boolean maySit() {
+        return wantsSeat && mayPropose();
     }
 
     private Optional<Membership> mend(Stall stall) {
@@ -214,19 +252,36 @@ public final class MembershipKeeper {
             return Optional.empty();
         }
         if (!silent.containsAll(stalled.settled())) {
+            openingNanos =
+                    environment.nanoTime() + (stall.failed().containsAll(silent) ? 0 : PAUSE_BEFORE_OPENING.toNanos());
             return Optional.of(stalled.without(silent));
         }
-        return stalled.settled().stream().anyMatch(self::succeeds)
-                ? Optional.of(stalled.foundedBy(self))
+        boolean succeeds = stalled.settled().stream().anyMatch(self::succeeds);
+        if (succeeds && wantsSeat) {
+            return Optional.of(stalled.foundedBy(self, mayBeReplaced.getAsBoolean()));
+        }
+        // Nodes that cannot reach each other all answer while there are no members.
+        return succeeds || stalled.replaceable() ? Optional.of(stalled.vacated()) : Optional.empty();
+    }
+
+    private Optional<Membership> open(Membership now) {
+        boolean isDue = now.watched()
+                || (now.joining().isEmpty()
+                        && environment.nanoTime() - openingNanos >= 0
+                        && mayBeReplaced.getAsBoolean());
+        return isDue && !now.replaceable() && now.settled().equals(List.of(self))
+                ? Optional.of(now.opening())
                 : Optional.empty();
     }
 
     private Optional<Membership> enter(Membership now) {
-        if (!mayPropose() || now.settled().contains(self)) {
+        if (!maySit() || now.settled().contains(self)) {
             return Optional.empty();
         }
+        long time = environment.nanoTime();
+        boolean hasPaused = time - joinedNanos >= pauseBeforeJoining.toNanos();
         if (now.isVacant()) {
-            return Optional.of(now.foundedBy(self));
+            return hasPaused ? Optional.of(now.foundedBy(self, mayBeReplaced.getAsBoolean())) : Optional.empty();
         }
         if (!agreement.hasAgreedUnder(now)) {
             return Optional.empty();
@@ -235,8 +290,8 @@ public final class MembershipKeeper {
             agreement.noteInformed(now);
             return Optional.of(now.settling(self));
         }
-        long time = environment.nanoTime();
         if (now.members().size() >= SEATS) {
+            pauseBeforeJoining = Duration.ZERO;
             seatsFullNanos = time;
             foundSeatsFull = true;
             return Optional.empty();
@@ -246,19 +301,18 @@ public final class MembershipKeeper {
                 && (hasSettled
                         ? time - seatedNanos < SEAT_KEPT.toNanos() / 2
                         : time - seatsFullNanos < SEAT_KEPT.toNanos());
-        return !holdsBack && time - joinedNanos >= pauseBeforeJoining.toNanos()
-                ? Optional.of(now.joinedBy(self))
-                : Optional.empty();
+        return !holdsBack && hasPaused ? Optional.of(now.joinedBy(self)) : Optional.empty();
     }
 
     private void propose(Membership proposal) {
+        boolean hadSeat = agreement.membership().has(self);
         Membership found = log.propose(proposal);
         agreement.adopt(found);
         if (!found.equals(proposal)) {
             return;
         }
         LOG.info("Reads are now ordered by {} (membership {}).", found.members(), found.number());
-        if (found.joining().contains(self)) {
+        if (found.has(self) && !hadSeat) {
             // A node that the members cannot call is removed each time, which makes their reads wait.
             pauseBeforeJoining = Comparators.min(
                     pauseBeforeJoining.multipliedBy(2).plus(PULSE.multipliedBy(10)), MAX_PAUSE_BEFORE_JOINING);

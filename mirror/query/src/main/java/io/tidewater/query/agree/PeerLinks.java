@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,11 +47,25 @@ public final class PeerLinks implements Peers, AutoCloseable {
         });
     }
 
-    /** Whether that very process answers. It is told nothing. */
-    public boolean isRunning(Member member) {
+    /** The process that answers at the member's address. It is told nothing. */
+    public Optional<Member> occupant(Member member) {
         return call(member, new Note(member, Membership.NONE, false, List.of()))
-                .handle((reply, _) -> reply != null && reply.from().equals(member))
+                .handle((reply, _) -> Optional.ofNullable(reply).map(Note::from))
                 .join();
+    }
+
+    /** Whether that very process answers, or its port is open and silent, as a paused process's is. */
+    public boolean mayBeRunning(Member member) {
+        return occupant(member).map(member::equals).orElseGet(() -> acceptsConnections(member));
+    }
+
+    private static boolean acceptsConnections(Member member) {
+        try (var socket = new Socket()) {
+            socket.connect(new InetSocketAddress(member.host(), member.port()), PATIENCE_MILLIS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Connects to a node that may soon join, so that no read waits for the handshake. */

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each read its snapshot by {@link Agreement}. A read waits for the store only if this node lacks something that it
  * needs, if there are no members, or while the log's head is of a format that a release without agreement can serve.
+ *
+ * <p>A read of {@code applied} ends only once the members have recorded a slot of the metalog that holds its position, so no
+ * later read of {@code live} is behind it.
  */
 final class AgreedReads {
     private final Follower follower;
@@ -67,13 +70,22 @@ final class AgreedReads {
     /** To be called often, so that a node which is cut off has something recent to show. */
     void noteRecorded() {
         follower.timeline().filter(timeline -> timeline.lostBecause().isEmpty()).ifPresent(timeline -> {
-            for (Database database : Database.values()) {
-                Served served = timeline.served(database);
-                if (!served.oldFormat() && agreement.isRecorded(database.ordinal(), served.slot())) {
-                    safe(database).raise(served.snapshot());
+            Served live = timeline.served(Database.LIVE);
+            Served applied = timeline.served(Database.APPLIED);
+            if (isRecorded(Database.LIVE, live)) {
+                safeLive.raise(live.snapshot());
+                if (isRecorded(Database.APPLIED, applied)
+                        && applied.snapshot()
+                                .position()
+                                .isAtOrBefore(live.snapshot().position())) {
+                    safeApplied.raise(applied.snapshot());
                 }
             }
         });
+    }
+
+    private boolean isRecorded(Database database, Served served) {
+        return !served.oldFormat() && agreement.isRecorded(database.ordinal(), served.slot());
     }
 
     /** Empty while that is before the position that the session waits for. */
@@ -205,9 +217,9 @@ final class AgreedReads {
 
         @Override
         public boolean confirm() {
-            if (!confirmed && isRecentEnough()) {
+            if (!confirmed && isRecentEnough() && liveHasCaughtUp()) {
                 // A read at the head has no successor, so its round carried its slot, or saw that there are no members.
-                if (!atHead && !agreement.isRecorded(database.ordinal(), served.slot())) {
+                if (!atHead && !isRecorded(database, served)) {
                     await(agreement.ask(), patience);
                 }
                 safe(database).raise(served.snapshot());
@@ -229,6 +241,19 @@ final class AgreedReads {
                     || reachFloor()
                             .filter(newer -> newer.snapshot().position().equals(snapshot.position()))
                             .isPresent();
+        }
+
+        /** False if the timeline is lost. With no members, reads of {@code live} go by the head, which is far enough. */
+        private boolean liveHasCaughtUp() {
+            if (database == Database.LIVE || await(round, patience).membership().isVacant()) {
+                return true;
+            }
+            Optional<Served> live =
+                    ProvenReads.answered(() -> follower.reachLive(timeline, snapshot.position(), patience));
+            if (live.isPresent() && !isRecorded(Database.LIVE, live.get())) {
+                await(agreement.ask(), patience);
+            }
+            return live.isPresent();
         }
 
         /** Empty if the read must begin again. */

@@ -3,11 +3,13 @@ package io.tidewater.query.follow;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Position;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.query.agree.Tail;
+import io.tidewater.query.follow.Genuine.Served;
 import io.tidewater.query.follow.HeadCheck.Finding;
 import io.tidewater.query.follow.HeadCheck.NoAnswerException;
 import io.tidewater.query.follow.HeadCheck.Patience;
@@ -18,6 +20,7 @@ import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.state.Condemned;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.VersionReader;
@@ -45,8 +48,8 @@ final class Follower {
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(3);
     private static final Duration PINS_PERIOD = Duration.ofSeconds(1);
     private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMinutes(10);
-    /** A node that the store has ignored for so long could not fetch what new entries name, nor learn of removed users. */
-    private static final Duration MAX_SILENCE_FOR_RELAY = Duration.ofSeconds(5);
+    /** A store that works gives the metalog an entry more often than this. */
+    private static final Duration SILENCE = Duration.ofSeconds(5);
 
     private static final int DELETES_SHARE_OF_MEMORY = 16;
 
@@ -68,6 +71,9 @@ final class Follower {
             Stream.of(Database.values()).map(_ -> new Tail()).toList();
     private volatile @Nullable Loaded loaded;
     private long sweptNanos;
+
+    /** When peers last brought an entry although the store had long been silent. */
+    private volatile @Nullable Long outpacedNanos;
 
     Follower(Environment environment, ObjectStore store, UUID mirror, FollowerOptions options) {
         this.environment = environment;
@@ -115,6 +121,28 @@ final class Follower {
                 .isPresent();
     }
 
+    /** False while peers get new entries from a store that ignores this node, which cannot fetch what those name. */
+    boolean isLevelWithPeers() {
+        Long outpaced = outpacedNanos;
+        return holdsAllHeardOf(Database.LIVE)
+                && (outpaced == null || environment.nanoTime() - outpaced > SILENCE.toNanos());
+    }
+
+    /** Follows the metalog until {@code live} has that position, which {@code applied} has. Empty if the timeline is lost. */
+    Optional<Served> reachLive(Timeline timeline, Position position, Patience patience) {
+        reachByRelay(timeline, Database.LIVE, tails.get(Database.LIVE.ordinal()).mark());
+        if (timeline.served(Database.LIVE).snapshot().position().isBefore(position)
+                && check(timeline, Database.LIVE, patience).isEmpty()) {
+            return Optional.empty();
+        }
+        Served live = timeline.served(Database.LIVE);
+        if (live.snapshot().position().isBefore(position)) {
+            throw new NoAnswerException(
+                    "the metalog lacks position %d, which has been applied".formatted(position.value()), null);
+        }
+        return Optional.of(live);
+    }
+
     /** Follows the log through that slot, by peers' entries if it can. Returns false if the timeline is lost. */
     boolean reach(Timeline timeline, Database database, long slot, Patience patience) {
         if (!reachByRelay(timeline, database, slot)
@@ -129,7 +157,10 @@ final class Follower {
     private boolean reachByRelay(Timeline timeline, Database database, long slot) {
         long held = timeline.served(database).slot();
         HeadCheck check = timeline.headCheck(database);
-        if (held < slot && check.sinceConfirmed().compareTo(MAX_SILENCE_FOR_RELAY) < 0) {
+        if (held < slot) {
+            if (check.sinceConfirmed().compareTo(SILENCE) > 0) {
+                outpacedNanos = environment.nanoTime();
+            }
             check.offer(tails.get(database.ordinal()).after(held));
         }
         return timeline.served(database).slot() >= slot;
@@ -265,7 +296,7 @@ final class Follower {
     }
 
     boolean hasOldVersion(Timeline timeline) {
-        return timeline.versionAge().compareTo(retention.dividedBy(2)) > 0;
+        return timeline.versionAge().compareTo(Condemned.grace(retention)) > 0;
     }
 
     /** After a long pause, the files of the version that {@code live} stands on may be gone, so a read cannot wait for warming. */

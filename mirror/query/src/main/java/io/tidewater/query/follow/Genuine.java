@@ -13,8 +13,20 @@ final class Genuine {
     /** The first format that no release without agreement can read. */
     private static final int AGREED_FORMAT = 2;
 
-    /** @param oldFormat whether an older release may be serving this slot too, by the store's head */
-    record Served(MirrorSnapshot snapshot, long slot, boolean oldFormat) {}
+    /** The first format that no release can read to which a watched membership is unknown. */
+    private static final int WATCHED_FORMAT = 3;
+
+    /** @param format of the slot's entry, or 0 if the log is empty */
+    record Served(MirrorSnapshot snapshot, long slot, int format) {
+        /** Whether an older release may be serving this slot too, by the store's head. */
+        boolean oldFormat() {
+            return format < AGREED_FORMAT;
+        }
+
+        boolean allowsWatching() {
+            return format >= WATCHED_FORMAT;
+        }
+    }
 
     private record Doubtful(Entry entry, MirrorSnapshot snapshot) {}
 
@@ -26,7 +38,7 @@ final class Genuine {
     Genuine(Optional<Entry> head, MirrorSnapshot snapshot, Tail tail, Consumer<MirrorSnapshot> listener) {
         this.tail = tail;
         this.listener = listener;
-        served = new Served(snapshot, 0, true);
+        served = new Served(snapshot, 0, 0);
         head.ifPresent(entry -> serve(entry, snapshot));
     }
 
@@ -41,7 +53,7 @@ final class Genuine {
     /** The last entry's snapshot now stands on a later version. */
     synchronized void replaceLast(MirrorSnapshot snapshot) {
         if (doubtful.isEmpty()) {
-            served = new Served(snapshot, served.slot, served.oldFormat);
+            served = new Served(snapshot, served.slot, served.format);
             listener.accept(snapshot);
         } else {
             doubtful.add(new Doubtful(doubtful.removeLast().entry, snapshot));
@@ -58,6 +70,6 @@ final class Genuine {
     private void serve(Entry entry, MirrorSnapshot snapshot) {
         tail.add(entry);
         listener.accept(snapshot);
-        served = new Served(snapshot, entry.slot().value(), entry.format() < AGREED_FORMAT);
+        served = new Served(snapshot, entry.slot().value(), entry.format());
     }
 }

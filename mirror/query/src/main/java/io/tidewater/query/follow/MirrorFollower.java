@@ -8,6 +8,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.RetryPolicy;
+import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.log.BelowFloorException;
 import io.tidewater.objects.ObjectStore;
@@ -36,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +56,13 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** How often a node that gets its entries from peers looks at the store itself. */
     private static final Duration CLIENT_PERIOD = Duration.ofSeconds(2);
 
-    /** How a follower takes part in agreement. One that does not want a seat is only ever the members' client. */
-    public record Peering(Member self, Peers peers, boolean wantsSeat) {}
+    /**
+     * How a follower takes part in agreement.
+     *
+     * @param wantsSeat if not, it is only ever the members' client
+     * @param hasPeers whether the cluster has other query nodes
+     */
+    public record Peering(Member self, Peers peers, boolean wantsSeat, boolean hasPeers) {}
 
     private record Agreeing(Agreement agreement, MembershipKeeper keeper, AgreedReads reads) {}
 
@@ -85,7 +92,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         agreeing = peering.map(given -> {
             var log = new MembershipLog(store, environment);
             var agreement = new Agreement(given.self, follower.tails(), given.peers, log, environment);
-            var keeper = new MembershipKeeper(agreement, log, follower::readHeads, given.wantsSeat, environment);
+            BooleanSupplier mayBeReplaced = () -> given.hasPeers
+                    && follower.timeline()
+                            .filter(now -> now.served(Database.LIVE).allowsWatching())
+                            .isPresent();
+            var keeper = new MembershipKeeper(
+                    agreement, log, follower::readHeads, given.wantsSeat, mayBeReplaced, environment);
             return new Agreeing(agreement, keeper, new AgreedReads(follower, reads, agreement, keeper, environment));
         });
         idlePeriod = Comparators.min(MAX_IDLE_PERIOD, options.checkInterval().multipliedBy(IDLE_SLOWDOWN));
@@ -100,7 +112,10 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                         Thread.ofPlatform().name("store-io-", 0).daemon().factory()),
                 context.environment().cpu());
         var peering = new Peering(
-                port.self(), port.peers(), context.get(Settings.QUERY_AGREEMENT).equals("on"));
+                port.self(),
+                port.peers(),
+                context.get(Settings.QUERY_AGREEMENT).equals("on"),
+                context.config().nodes(Role.QUERY).size() > 1);
         var mirror = new MirrorFollower(
                 environment, store, context.config().id(), FollowerOptions.of(context), Optional.of(peering));
         mirror.register(context.metrics());
@@ -228,8 +243,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             if (keeper.isStalled()) {
                 problems.add("It cannot prove that it is current: %s.".formatted(keeper.obstacle()));
             }
-            current = keeper.isReady()
-                    && (current || (!membership.isVacant() && follower.holdsAllHeardOf(Database.LIVE)));
+            if (keeper.isOutcast()) {
+                problems.add(
+                        "The other query nodes keep leaving it out, because %s does not answer their calls. Open that port to them."
+                                .formatted(agreeing.get().agreement.self()));
+            }
+            current = keeper.isReady() && (current || (!membership.isVacant() && follower.isLevelWithPeers()));
         }
         boolean serving = current && timeline.filter(now -> !now.isFull()).isPresent();
         return new NodeReport(serving, false, problems);

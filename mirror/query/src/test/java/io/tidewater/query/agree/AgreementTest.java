@@ -3,10 +3,14 @@ package io.tidewater.query.agree;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Json;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,8 +27,11 @@ class AgreementTest {
     private final MemoryStore store = new MemoryStore();
     private final Map<String, Node> reachable = new HashMap<>();
     private final Set<Member> hanging = new HashSet<>();
+    private final Set<Member> deaf = new HashSet<>();
     private long head;
     private int calls;
+    private boolean hasPeers;
+    private boolean storeIsAway;
     private Runnable afterCreate = () -> {};
 
     private final class Node {
@@ -36,7 +43,7 @@ class AgreementTest {
             var self = new Member(name, environment.newId(), name, 0, List.of(claim));
             var log = new MembershipLog(watched(), environment);
             agreement = new Agreement(self, List.of(tail), AgreementTest.this::call, log, environment);
-            keeper = new MembershipKeeper(agreement, log, () -> learn(head), wantsSeat, environment);
+            keeper = new MembershipKeeper(agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, environment);
             reachable.put(name, this);
         }
 
@@ -147,6 +154,143 @@ class AgreementTest {
         assertThat(slow.agreement.membership().settled()).containsExactly(slow.agreement.self());
     }
 
+    @Test
+    void anyNodeTakesOverFromAMemberThatWasLeftAlone() {
+        hasPeers = true;
+        Node first = settled("a");
+        Node second = settled("b");
+        deaf.add(first.agreement.self());
+        second.run(100);
+        head = 6;
+        second.learn(6);
+        assertThat(second.floor()).isEqualTo(6);
+        deaf.add(second.agreement.self());
+
+        Node returned = node("a", true);
+        returned.run(100);
+
+        assertThat(returned.floor()).isEqualTo(6);
+    }
+
+    @Test
+    void aMemberThatWasReplacedWhilePausedAgreesToNothingOld() {
+        hasPeers = true;
+        Node paused = settled("a");
+        deaf.add(paused.agreement.self());
+        head = 8;
+        Node other = node("b", true);
+        other.run(100);
+        assertThat(other.floor()).isEqualTo(8);
+
+        assertThat(paused.floor()).isEqualTo(8);
+    }
+
+    @Test
+    void aMemberIsReplaceableOnlyOnceItLooksAtTheStore() {
+        Node lone = settled("a");
+        hasPeers = true;
+        var log = new MembershipLog(store, environment);
+        List<Boolean> agreedWithoutStore = new ArrayList<>();
+        afterCreate = () -> {
+            storeIsAway = true;
+            if (log.newest(Membership.NONE).replaceable()) {
+                agreedWithoutStore.add(lone.agreement.ask().isDone());
+            }
+            storeIsAway = false;
+        };
+
+        lone.run(10);
+
+        assertThat(agreedWithoutStore).containsExactly(false);
+    }
+
+    @Test
+    void twoMembersNeedNoStoreAndWriteWhatEarlierReleasesRead() {
+        hasPeers = true;
+        settled("a");
+        Node second = settled("b");
+        second.learn(2);
+        storeIsAway = true;
+
+        assertThat(second.floor()).isEqualTo(2);
+        assertThat(Json.MAPPER.valueToTree(second.agreement.membership()).fieldNames())
+                .toIterable()
+                .containsExactly("number", "founded", "settled", "joining");
+    }
+
+    @Test
+    void aNodeThatWantsNoSeatEndsItsDeadPredecessorsMembership() {
+        Node dead = settled("a");
+
+        Node successor = new Node("a", dead.agreement.self().claims().getFirst(), false);
+        successor.run(100);
+
+        assertThat(successor.agreement.ask().getNow(null))
+                .matches(agreed -> agreed != null && agreed.membership().isVacant());
+    }
+
+    @Test
+    void aNodeThatCannotBeCalledSeldomTriesAgainAndSaysSo() {
+        hasPeers = true;
+        Node member = settled("a");
+        Node outcast = node("b", true);
+        deaf.add(outcast.agreement.self());
+
+        runFor(Duration.ofMinutes(5), member, outcast);
+        long before = member.agreement.membership().number();
+        runFor(Duration.ofMinutes(5), member, outcast);
+
+        assertThat(member.agreement.membership().number() - before).isLessThanOrEqualTo(30);
+        assertThat(outcast.keeper.isOutcast()).isTrue();
+        assertThat(member.keeper.isOutcast()).isFalse();
+
+        deaf.clear();
+        runFor(Duration.ofSeconds(70), member, outcast);
+        assertThat(outcast.keeper.isOutcast()).isFalse();
+        assertThat(member.agreement.membership().settled()).hasSize(2);
+    }
+
+    @Test
+    void nodesThatCannotReachEachOtherBothAnswer() {
+        hasPeers = true;
+        Node first = settled("a");
+        Node second = settled("b");
+        deaf.addAll(List.of(first.agreement.self(), second.agreement.self()));
+
+        runFor(Duration.ofMinutes(1), first, second);
+
+        assertThat(first.agreement.ask()).isCompleted();
+        assertThat(second.agreement.ask()).isCompleted();
+    }
+
+    @Test
+    @KnownBug(value = "reads stop if all members die together and none returns", failsWith = "the survivor's read")
+    void aNodeAnswersAfterTwoMembersHaveDiedTogether() {
+        hasPeers = true;
+        Node first = settled("a");
+        Node second = settled("b");
+        deaf.addAll(List.of(first.agreement.self(), second.agreement.self()));
+
+        Node survivor = node("c", true);
+        survivor.run(1000);
+
+        assertThat(survivor.agreement.ask()).as("the survivor's read").isCompleted();
+    }
+
+    private void runFor(Duration time, Node... nodes) {
+        long end = environment.nanoTime() + time.toNanos();
+        while (environment.nanoTime() < end) {
+            for (int i = 0; i < 5; i++) {
+                for (Node node : nodes) {
+                    node.keeper.pulse();
+                }
+            }
+            for (Node node : nodes) {
+                node.keeper.keep();
+            }
+        }
+    }
+
     private Node settled(String name) {
         Node node = node(name, true);
         node.run(10);
@@ -162,6 +306,9 @@ class AgreementTest {
         if (hanging.contains(request.from())) {
             return new CompletableFuture<>();
         }
+        if (deaf.contains(to)) {
+            return CompletableFuture.failedFuture(new IOException("Connection refused"));
+        }
         return CompletableFuture.completedFuture(
                 requireNonNull(reachable.get(to.host())).agreement.answer(request));
     }
@@ -170,7 +317,7 @@ class AgreementTest {
         return new FaultyStore(store, new FaultyStore.Script() {
             @Override
             public FaultyStore.Fault before(FaultyStore.Verb verb, String key) {
-                return FaultyStore.Fault.NONE;
+                return storeIsAway ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE;
             }
 
             @Override

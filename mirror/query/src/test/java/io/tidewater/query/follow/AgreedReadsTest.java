@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.Position;
 import io.tidewater.log.Entry;
 import io.tidewater.query.agree.Member;
+import io.tidewater.query.agree.Membership;
+import io.tidewater.query.agree.MembershipLog;
 import io.tidewater.query.agree.Peers;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -30,6 +32,7 @@ class AgreedReadsTest {
     private final WrittenMirror written = new WrittenMirror(environment);
     private final FaultyStore store = new FaultyStore(written.store);
     private final Map<String, MirrorFollower> reachable = new HashMap<>();
+    private boolean hasPeers;
 
     @Test
     void aWrongGuessMovesOnByThePeersEntriesWithoutTheStore() {
@@ -49,7 +52,7 @@ class AgreedReadsTest {
     }
 
     @Test
-    void aNodeThatHasLongLostTheStoreDoesNotFollowItsPeers() {
+    void aNodeThatLostTheStoreFirstFollowsItsPeersAndIsUnfitOnlyWhileTheyMoveOn() {
         MirrorFollower ahead = start("a", true);
         MirrorFollower cutOff = start("b", false);
         environment.sleep(Duration.ofSeconds(10));
@@ -57,7 +60,40 @@ class AgreedReadsTest {
         ahead.step();
         refuseAll();
 
-        assertFails(Reason.UNAVAILABLE, cutOff, ReadOptions.DEFAULT);
+        assertThat(position(cutOff)).isEqualTo(1);
+        assertThat(cutOff.report().serving()).isFalse();
+
+        environment.sleep(Duration.ofSeconds(10));
+        assertThat(position(cutOff)).isEqualTo(1);
+        assertThat(cutOff.report().serving()).isTrue();
+    }
+
+    @Test
+    void liveIsNeverBehindWhatAppliedHasShownOnAnyNode() {
+        MirrorFollower member = start("a", true);
+        MirrorFollower client = start("b", false);
+        publish();
+        written.compact();
+        written.apply();
+
+        assertThat(Scans.read(client, Database.APPLIED).position().value()).isEqualTo(1);
+
+        assertThat(position(member)).isEqualTo(1);
+        assertThat(position(client)).isEqualTo(1);
+    }
+
+    @Test
+    void aLoneMemberStaysIrreplaceableWhileAnEarlierReleaseCanServe() {
+        hasPeers = true;
+        var log = new MembershipLog(written.store, environment);
+        publishInFormat(2);
+        MirrorFollower node = start("a", true);
+        assertThat(log.newest(Membership.NONE).watched()).isFalse();
+
+        publish();
+        settle(node);
+
+        assertThat(log.newest(Membership.NONE).replaceable()).isTrue();
     }
 
     @Test
@@ -98,9 +134,9 @@ class AgreedReadsTest {
 
     @Test
     void aLogThatAnOlderReleaseCanServeIsReadByItsHead() {
-        publishInFormatOne();
+        publishInFormat(1);
         MirrorFollower node = start("a", true);
-        publishInFormatOne();
+        publishInFormat(1);
         assertThat(position(node)).isEqualTo(2);
 
         publish();
@@ -120,14 +156,18 @@ class AgreedReadsTest {
                 store,
                 written.id,
                 FollowerOptions.inMemory(1 << 20, RETENTION),
-                Optional.of(new MirrorFollower.Peering(self, peers, wantsSeat)));
+                Optional.of(new MirrorFollower.Peering(self, peers, wantsSeat, hasPeers)));
         reachable.put(name, node);
+        settle(node);
+        return node;
+    }
+
+    private static void settle(MirrorFollower node) {
         node.step();
         for (int i = 0; i < 10; i++) {
             node.pulse();
             node.keepMembership();
         }
-        return node;
     }
 
     private void publish() {
@@ -135,11 +175,12 @@ class AgreedReadsTest {
         written.publish(0);
     }
 
-    private void publishInFormatOne() {
+    private void publishInFormat(int format) {
         publish();
         Entry last = written.lastBatch();
         String key = "metalog/%020d".formatted(last.slot().value());
-        var old = new Entry(last.slot(), last.id(), last.predecessor(), last.epoch(), last.mirror(), last.payload(), 1);
+        var old = new Entry(
+                last.slot(), last.id(), last.predecessor(), last.epoch(), last.mirror(), last.payload(), format);
         written.store.delete(key);
         written.store.create(key, old.encode());
     }

@@ -123,6 +123,7 @@ public final class Analysts {
     private void requireOrder(Database database, long seenBefore, long position) {
         Promise.FRESH.require(position >= seenBefore, "%s moves back from %d to %d", database, seenBefore, position);
         newestSeen.merge(database, position, Math::max);
+        newestSeen.merge(Database.LIVE, position, Math::max);
     }
 
     /** Scans now, and returns the check of what it found. */

@@ -1,0 +1,13 @@
+# Memberships piled up under "Healthy"
+
+**How it showed.** With one peer port firewalled, that node joined and was removed every 8 s, which wrote 33,000 objects a day and made its peer's reads wait each time (the outside check `memberships-pile-up`).
+
+**Cause.** The pause before joining again stopped growing at 8 s, and nothing reported it.
+
+**Fix.** The pause grows to a minute, and holds for founding too. After six seats lost in a row the node reports that its peers cannot call it, so `status` is unhealthy and names the port.
+
+**Test.** `AgreementTest.aNodeThatCannotBeCalledSeldomTriesAgainAndSaysSo`.
+
+**Cost.** After the port is opened, the node stays a client for up to a minute.
+
+**Not done.** Memberships are still never deleted, and an unheeded fault writes about 7,000 a day. Deleting them needs a floor, which every look would have to read.
