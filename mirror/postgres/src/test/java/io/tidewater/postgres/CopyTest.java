@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,11 +18,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Copies of tables without a key across crashes, and of many tables at once. */
 class CopyTest extends OnEachVersion {
     private static final int ROWS = 30_000;
+    private static final int ROWS_PER_PAGE = 58;
 
     /** Full of duplicates, with room on its first pages. */
     private static final String LOG_TABLE = """
             CREATE TABLE "log?" AS SELECT i %% 10 AS n, repeat('x', 100) AS note FROM generate_series(1, %d) i;
             DELETE FROM "log?" WHERE ctid < '(20,0)' AND n = 0""".formatted(ROWS);
+
+    private CopyGate gate;
 
     @Test
     void aKeylessTableThatOnlyGrowsGoesOnAfterEachCrash() throws IOException, SQLException {
@@ -77,12 +81,15 @@ class CopyTest extends OnEachVersion {
         rig.set("source.copy_rate", "4000");
         rig.install();
         rig.startCapture();
-        for (int round = 0; !rig.report().serving(); round++) {
+        var rounds = new AtomicInteger();
+        Eventually.until("the first copy is done", () -> {
+            int round = rounds.getAndIncrement();
             for (int i = 0; i < tables; i++) {
                 rig.sql("UPDATE t%d SET n = n + 1 WHERE id = %d; INSERT INTO t%1$d VALUES (%d, 0)"
                         .formatted(i, round % 200, 1000 + round));
             }
-        }
+            return rig.report().serving();
+        });
 
         rig.assertMirrored();
     }
@@ -178,6 +185,7 @@ class CopyTest extends OnEachVersion {
     private int crashDuringCopy() throws IOException {
         rig.sql(LOG_TABLE, "VACUUM \"log?\"");
         rig.set("source.copy_rate", "3000");
+        gate = rig.holdCopy("\"log?\"", 0);
         rig.install();
         rig.startCapture();
         awaitPublishedRows();
@@ -186,11 +194,14 @@ class CopyTest extends OnEachVersion {
     }
 
     private void awaitPublishedRows() {
-        rig.awaitCopiedRows(rig.copiedRows() + 2000);
+        long rows = rig.copiedRows() + 2000;
+        gate.moveTo(rows / ROWS_PER_PAGE + 10);
+        rig.awaitCopiedRows(rows);
     }
 
     private void finishCopy() {
         rig.set("source.copy_rate", "1000000");
+        gate.open();
         rig.startCapture();
     }
 }

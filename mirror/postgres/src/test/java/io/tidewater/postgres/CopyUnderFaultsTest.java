@@ -49,6 +49,7 @@ class CopyUnderFaultsTest extends OnEachVersion {
         rig.set("source.copy_rate", Integer.toString(random.nextInt(3000, 12_000)));
         rig.set("source.copy_workers", Integer.toString(random.nextInt(1, 4)));
         rig.set("source.audit_interval", "50ms");
+        CopyGate gate = rig.holdCopy("keyed", 100);
         rig.install();
         List<CompletableFuture<Void>> writers = random.longs(2)
                 .mapToObj(it -> CompletableFuture.runAsync(() -> write(new Random(it)), Environment.SYSTEM.io()))
@@ -58,6 +59,7 @@ class CopyUnderFaultsTest extends OnEachVersion {
                 rig.startCapture();
                 if (crash == 0) {
                     rig.awaitCopiedRows(1);
+                    gate.open();
                 }
                 Environment.SYSTEM.sleep(Duration.ofMillis(random.nextInt(200, 1200)));
                 if (random.nextInt(4) == 0) {

@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.testkit.Eventually;
 import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -29,22 +30,27 @@ class FeedTest extends OnEachVersion {
                 "INSERT INTO t SELECT 's' || i % 3, i, 0 FROM generate_series(1, 40000) i; DELETE FROM t WHERE id % 50 = 0",
                 "VACUUM t");
         rig.set("source.copy_rate", "15000");
+        CopyGate gate = rig.holdCopy("t", 0);
         rig.install();
         var random = new Random(version);
         int id = 0;
         for (int crash = 1; crash <= 3; crash++) {
+            long rows = crash * 8000L;
+            gate.moveTo(crash * 50L); // Of 217 pages, with 181 rows each.
             rig.startCapture();
-            while (rig.copiedRows() < crash * 8000L) {
+            Eventually.until("the copy has brought " + rows + " rows", () -> {
                 int key = random.nextInt(40_000);
                 rig.sql(
                         "INSERT INTO t VALUES ('new', %d, 0) ON CONFLICT DO NOTHING".formatted(key),
                         "UPDATE t SET n = n + 1 WHERE shop = 's1' AND id BETWEEN %d AND %1$d + 9".formatted(key),
                         "DELETE FROM t WHERE shop = 's2' AND id BETWEEN %d AND %1$d + 2".formatted(key));
-            }
+                return rig.copiedRows() >= rows;
+            });
             rig.stopCapture();
             id = crash == 1 ? rig.published().tables().getFirst().id() : id;
             rig.sql("UPDATE t SET n = n + 1 WHERE id % 100 = 1");
         }
+        gate.open();
         rig.startCapture();
 
         Snapshot mirror = rig.assertMirrored();

@@ -38,6 +38,7 @@ class LargeValuesTest extends OnEachVersion {
         rig.set("source.copy_rate", "250");
         rig.set("source.row_cache", "2MB");
         rig.set("capture.interval", "100ms");
+        CopyGate gate = rig.holdCopy("docs", 30); // Half of it.
         rig.install();
         rig.startCapture();
         rig.awaitCopiedRows(1);
@@ -50,6 +51,7 @@ class LargeValuesTest extends OnEachVersion {
             rig.stopCapture();
             rig.startCapture();
         }
+        gate.open();
         Eventually.until("it is copied", () -> {
             change(random);
             return rig.report().serving();

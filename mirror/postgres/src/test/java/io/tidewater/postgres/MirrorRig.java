@@ -68,6 +68,7 @@ final class MirrorRig implements AutoCloseable {
     private Connection connection;
     private Node node;
     private boolean expectsRepairs;
+    private CopyGate gate;
 
     MirrorRig(TestPostgres postgres, Path folder, String... databaseOptions) throws SQLException {
         this.postgres = postgres;
@@ -168,7 +169,14 @@ final class MirrorRig implements AutoCloseable {
                 () -> String.join(" ", report().problems()).contains(words));
     }
 
-    /** How many rows the metalog has of the tables under copy. */
+    /** Holds the copy of one table or partition at a page. It is opened when the test ends, at the latest. */
+    CopyGate holdCopy(String leaf, long page) {
+        gate = new CopyGate(this, leaf);
+        gate.moveTo(page);
+        return gate;
+    }
+
+    /** How many rows the metalog has of the tables under copy. That is none once it has ended, so {@link #holdCopy} first. */
     long copiedRows() {
         return Bookmark.newestCursor(config, store).stream()
                 .flatMap(cursor -> Bookmark.of(cursor).copies().stream())
@@ -346,6 +354,9 @@ final class MirrorRig implements AutoCloseable {
     @Override
     public void close() throws IOException, SQLException {
         stopCapture();
+        if (gate != null) {
+            gate.open();
+        }
         connection.close();
         try (Link link = Database.of(config).connect()) {
             Installation.uninstall(link, _ -> {});

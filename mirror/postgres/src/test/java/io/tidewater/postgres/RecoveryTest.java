@@ -50,6 +50,7 @@ class RecoveryTest extends OnEachVersion {
         rig.sql(WIDE_TABLE, "CREATE TABLE history (id int, n int)");
         rig.set("source.copy_rate", "20000");
         rig.set("source.copy_workers", "1");
+        CopyGate gate = rig.holdCopy("wide", 1800); // Two thirds of it.
         rig.install();
         rig.startCapture();
         int id;
@@ -61,6 +62,7 @@ class RecoveryTest extends OnEachVersion {
             assertThat(MirrorRig.isReadable(partial, MirrorRig.table(partial, "wide")))
                     .isFalse();
             rig.set("source.copy_rate", "1000000");
+            gate.open();
             rig.startCapture();
             rig.settled();
         }
@@ -205,6 +207,7 @@ class RecoveryTest extends OnEachVersion {
         rig.stopCapture();
         Snapshot before = rig.published();
         rig.set("source.copy_rate", "30000");
+        CopyGate gate = rig.holdCopy("wide", 100);
         Eventually.until(
                 "the slot is free",
                 () -> rig.query("SELECT 1 FROM pg_replication_slots WHERE active")
@@ -215,6 +218,8 @@ class RecoveryTest extends OnEachVersion {
         rig.startCapture();
         rig.awaitProblem("because the replication slot was dropped");
         rig.awaitProblem("Copying public.wide");
+        assertThat(rig.published().position()).isEqualTo(before.position());
+        gate.open();
         Eventually.until("the position moves", () -> {
             Snapshot now = rig.published();
             assertThat(now.tables()).allMatch(table -> MirrorRig.isReadable(now, table));
