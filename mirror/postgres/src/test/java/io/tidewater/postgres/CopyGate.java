@@ -7,8 +7,8 @@ package io.tidewater.postgres;
 final class CopyGate {
     private final MirrorRig rig;
 
-    /** It starts at the first page. */
-    CopyGate(MirrorRig rig, String leaf) {
+    /** @param words only pieces whose query has these are held */
+    CopyGate(MirrorRig rig, String leaf, String words) {
         this.rig = rig;
         rig.sql("""
                 DO $$ BEGIN -- So that the queries of a capture that has stopped let go of their locks.
@@ -17,10 +17,11 @@ final class CopyGate {
                 CREATE SCHEMA gate; CREATE SEQUENCE gate.page MINVALUE 0;
                 CREATE FUNCTION gate.pass() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
                   WHILE substring(current_query() FROM 'ctid >= ''+[(]([0-9]+),0')::bigint >= (SELECT last_value FROM gate.page)
+                    AND strpos(current_query(), '%s') > 0
                   LOOP PERFORM pg_sleep(0.01); END LOOP;
                   RETURN 0;
                 END $$;
-                CREATE STATISTICS gate.hook ON (gate.pass()) FROM %s""".formatted(leaf));
+                CREATE STATISTICS gate.hook ON (gate.pass()) FROM %s""".formatted(words, leaf));
     }
 
     /** Lets the pieces pass that start before this page. */

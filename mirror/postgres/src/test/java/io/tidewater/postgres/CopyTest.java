@@ -63,7 +63,7 @@ class CopyTest extends OnEachVersion {
         try (Connection open = rig.connect()) {
             open.createStatement().execute("BEGIN; SELECT pg_current_xact_id()");
             rig.stopCapture();
-            crashDuringCopy();
+            crashDuringCopy("AND (xmin"); // No row counts as old, so only the second sweep brings any.
             open.createStatement().execute("INSERT INTO \"log?\" VALUES (-1, 'early transaction, late row'); COMMIT");
         }
         finishCopy();
@@ -181,11 +181,15 @@ class CopyTest extends OnEachVersion {
         assertThat(rig.report().gauge("copied_rows_total").orElseThrow()).isGreaterThan(ROWS - 1000);
     }
 
-    /** Returns the table's id in the mirror. */
     private int crashDuringCopy() throws IOException {
+        return crashDuringCopy("");
+    }
+
+    /** Returns the table's id in the mirror. */
+    private int crashDuringCopy(String wordsOfHeldQuery) throws IOException {
         rig.sql(LOG_TABLE, "VACUUM \"log?\"");
         rig.set("source.copy_rate", "3000");
-        gate = rig.holdCopy("\"log?\"", 0);
+        gate = rig.holdCopy("\"log?\"", 0, wordsOfHeldQuery);
         rig.install();
         rig.startCapture();
         awaitPublishedRows();

@@ -23,17 +23,10 @@ final class FeedReplay {
 
     /** Each key is inserted before it changes, and only while it is absent. The keys that are left are the table's. */
     static void assertLeadsToTable(Snapshot mirror, TableSchema table) {
-        List<Integer> columns = new ArrayList<>(
-                List.of(ChangeColumns.POSITION.id(), ChangeColumns.SEQUENCE.id(), ChangeColumns.OPERATION.id()));
-        columns.addAll(table.keyColumnIds());
-        List<List<Value>> changes =
-                read(mirror, new ScanRequest(table.id(), true, columns, Filter.TRUE, null, List.of()));
-        changes.sort(Comparator.<List<Value>>comparingLong(change -> number(change.get(0)))
-                .thenComparingLong(change -> number(change.get(1))));
         Set<List<Value>> keys = new HashSet<>();
-        for (List<Value> change : changes) {
+        for (List<Value> change : changes(mirror, table)) {
             List<Value> key = change.subList(3, change.size());
-            String operation = new String(((Value.OfBytes) change.get(2)).bytes(), UTF_8);
+            String operation = operation(change);
             boolean fits = switch (operation) {
                 case "insert" -> keys.add(key);
                 case "update" -> keys.contains(key);
@@ -47,6 +40,29 @@ final class FeedReplay {
         }
         List<List<Value>> rows = read(mirror, ScanRequest.of(table.id(), table.keyColumnIds(), Filter.TRUE));
         assertThat(rows).hasSameSizeAs(keys).allMatch(keys::contains);
+    }
+
+    /** What the feed has after a position, in order. */
+    static List<String> operationsAfter(Snapshot mirror, TableSchema table, long position) {
+        return changes(mirror, table).stream()
+                .filter(change -> number(change.getFirst()) > position)
+                .map(FeedReplay::operation)
+                .toList();
+    }
+
+    private static List<List<Value>> changes(Snapshot mirror, TableSchema table) {
+        List<Integer> columns = new ArrayList<>(
+                List.of(ChangeColumns.POSITION.id(), ChangeColumns.SEQUENCE.id(), ChangeColumns.OPERATION.id()));
+        columns.addAll(table.keyColumnIds());
+        List<List<Value>> changes =
+                read(mirror, new ScanRequest(table.id(), true, columns, Filter.TRUE, null, List.of()));
+        changes.sort(Comparator.<List<Value>>comparingLong(change -> number(change.get(0)))
+                .thenComparingLong(change -> number(change.get(1))));
+        return changes;
+    }
+
+    private static String operation(List<Value> change) {
+        return new String(((Value.OfBytes) change.get(2)).bytes(), UTF_8);
     }
 
     private static long number(Value value) {

@@ -2,9 +2,14 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Slot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +26,46 @@ class FeedTest extends OnEachVersion {
         Snapshot mirror = rig.assertMirrored();
         assertThat(mirror.summary(MirrorRig.table(mirror, "t").id()).feedAfter().value())
                 .isBetween(deleted, mirror.position().value());
+    }
+
+    @Test
+    void aFeedThatTakesThePlaceOfAnotherBeginsWithATruncation() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
+        rig.start();
+        Snapshot first = rig.settled();
+        assertThat(FeedReplay.operationsAfter(first, MirrorRig.table(first, "t"), 0))
+                .containsExactly("insert", "insert");
+
+        assertRestarts(1, "DELETE FROM t WHERE id = 1; ALTER TABLE t ALTER id TYPE int USING id + 1");
+        assertRestarts(0, "ALTER TABLE t SET UNLOGGED", "TRUNCATE t", "ALTER TABLE t SET LOGGED");
+        // Large enough to be read while it is open.
+        assertRestarts(
+                5000,
+                "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 5000)");
+        assertRestarts(1, "ALTER TABLE t RENAME TO old", "CREATE TABLE t AS SELECT 1 AS id");
+
+        long before = rig.settled().position().value();
+        long history = rig.history();
+        rig.stopCapture();
+        try (Link link = Database.of(rig.config()).connect()) {
+            Slot.drop(link);
+        }
+        rig.startCapture();
+        Eventually.until("every table has been copied again", () -> rig.history() != history);
+        assertRestartedAfter(before, 1);
+    }
+
+    private void assertRestarts(int rows, String... transactions) {
+        long before = rig.settled().position().value();
+        rig.sql(transactions);
+        assertRestartedAfter(before, rows);
+    }
+
+    private void assertRestartedAfter(long position, int rows) {
+        Snapshot mirror = rig.assertMirrored();
+        List<String> operations = FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), position);
+        assertThat(operations).first().isEqualTo("truncate");
+        assertThat(operations.subList(1, operations.size())).isEqualTo(Collections.nCopies(rows, "insert"));
     }
 
     @Test

@@ -171,7 +171,11 @@ final class MirrorRig implements AutoCloseable {
 
     /** Holds the copy of one table or partition at a page. It is opened when the test ends, at the latest. */
     CopyGate holdCopy(String leaf, long page) {
-        gate = new CopyGate(this, leaf);
+        return holdCopy(leaf, page, "");
+    }
+
+    CopyGate holdCopy(String leaf, long page, String wordsOfQuery) {
+        gate = new CopyGate(this, leaf, wordsOfQuery);
         gate.moveTo(page);
         return gate;
     }
@@ -226,11 +230,41 @@ final class MirrorRig implements AutoCloseable {
         return reader().at(head, Duration.ZERO).orElseThrow();
     }
 
+    long endOfLog() {
+        return Long.parseLong(
+                query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());
+    }
+
+    /** The mirror as it was at a place in the log that it has passed. */
+    Snapshot at(long placeInLog) {
+        return reader().at(new Position(PostgresCaptureNode.positionOf(placeInLog, config, store)), Duration.ZERO)
+                .orElseThrow();
+    }
+
+    /** It changes with each new copy of everything. */
+    long history() {
+        return Bookmark.of(Bookmark.newestCursor(config, store).orElseThrow()).history();
+    }
+
+    /** Waits until the mirror holds every commit so far. */
+    void caughtUp() {
+        long end = endOfLog();
+        Eventually.until("the mirror has caught up", () -> {
+            tick();
+            return published().position().value() > PostgresCaptureNode.positionOf(end, config, store);
+        });
+    }
+
+    /** Runs DDL that the event triggers take for their own, and so keep from the log. */
+    void unannounced(String ddl) {
+        sql("SELECT set_config('%s.own_ddl', %1$s.own_ddl_mark(), true); %s"
+                .formatted(Database.of(config).name(), ddl));
+    }
+
     /** The mirror once it holds every commit so far, and every table can be read. */
     Snapshot settled() {
         var settled = new AtomicReference<Snapshot>();
-        long end = Long.parseLong(
-                query("SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst());
+        long end = endOfLog();
         Eventually.until("the mirror has settled", () -> {
             report();
             tick();

@@ -29,7 +29,7 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
 
     ColumnRefill(Workshop workshop, MirroredTable table) {
         super(workshop, table.id());
-        this.changed = new GivenKeys(workshop.keys, id);
+        this.changed = new GivenKeys(workshop.keys);
         this.generation = table.lastRewritten();
         this.table = table;
         this.key = new RowKey(table.schema());

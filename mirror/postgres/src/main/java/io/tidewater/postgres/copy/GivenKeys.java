@@ -1,6 +1,6 @@
 package io.tidewater.postgres.copy;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.tidewater.postgres.disk.LocalStore;
 import io.tidewater.postgres.tables.PartialUpdate;
 import io.tidewater.table.codec.ByteOutput;
@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -44,14 +45,18 @@ final class GivenKeys implements AutoCloseable {
 
     private record Run(byte[] entry, byte[] lastBytes) {}
 
-    private final LocalStore store;
-    private final int tableId;
-    private final BitSet givenPieces = new BitSet();
-    private boolean used;
+    private static final AtomicLong ATTEMPTS = new AtomicLong();
 
-    GivenKeys(LocalStore store, int tableId) {
+    private final LocalStore store;
+
+    /** Begins every entry. Each attempt numbers its pieces from one, and its readers may outlast it. */
+    private final long attempt = ATTEMPTS.incrementAndGet();
+
+    private final BitSet givenPieces = new BitSet();
+    private volatile boolean used;
+
+    GivenKeys(LocalStore store) {
         this.store = store;
-        this.tableId = tableId;
     }
 
     /** From now on the keys that were recorded for the piece count. */
@@ -60,7 +65,6 @@ final class GivenKeys implements AutoCloseable {
     }
 
     State stateOf(ByteOutput key) {
-        used = true;
         byte[] changed = store.use((map, _) -> Optional.ofNullable(map.get(entry(CHANGED, key.array(), key.size()))))
                 .orElse(null);
         if (changed != null) {
@@ -115,8 +119,8 @@ final class GivenKeys implements AutoCloseable {
     }
 
     private byte[] entry(byte kind, byte[] key, int length) {
-        return ByteBuffer.allocate(Integer.BYTES + 1 + length)
-                .putInt(tableId)
+        return ByteBuffer.allocate(Long.BYTES + 1 + length)
+                .putLong(attempt)
                 .put(kind)
                 .put(key, 0, length)
                 .array();
@@ -158,6 +162,7 @@ final class GivenKeys implements AutoCloseable {
         }
 
         void flush() {
+            used = true;
             endRun();
             runs.sort(Comparator.comparing(Run::entry, Arrays::compareUnsigned)); // The store takes them faster so.
             store.use((map, writes) -> {
@@ -175,10 +180,10 @@ final class GivenKeys implements AutoCloseable {
 
     @Override
     public void close() {
-        if (used || givenPieces.cardinality() > 1) {
+        if (used) {
             store.use((map, writes) -> {
-                map.deleteRange(writes, Ints.toByteArray(tableId), Ints.toByteArray(tableId + 1));
-                return tableId;
+                map.deleteRange(writes, Longs.toByteArray(attempt), Longs.toByteArray(attempt + 1));
+                return attempt;
             });
         }
     }

@@ -81,7 +81,7 @@ final class KeyedCopy extends TableCopy {
 
     KeyedCopy(Workshop workshop, MirroredTable table, long pages) {
         super(workshop, table.id());
-        this.given = new GivenKeys(workshop.keys, id);
+        this.given = new GivenKeys(workshop.keys);
         this.key = new RowKey(table.schema());
         this.group = groupOf(table);
         this.held = new HeldChanges(workshop::newFile);

@@ -172,6 +172,7 @@ public final class ChangeDecoder {
     void relation(Relation relation) {
         relations.put(relation.oid(), relation);
         decoders.remove(relation.oid());
+        copier.strays().forget(relation.oid());
     }
 
     /** The table that a change of this relation's rows goes to, if any. */
@@ -184,9 +185,12 @@ public final class ChangeDecoder {
     private void row(char type, Message message) {
         Long leaf = message.readOid();
         MirroredTable table = writing(leaf);
-        boolean isCopied = table != null && (catalog.isPending(table) || table.lacks(leaf));
-        if (table == null
-                || !(isCopied ? copier.wants(table, leaf, startOfCommit, alreadyPublished) : !alreadyPublished)) {
+        if (table == null) {
+            stray(leaf);
+            return;
+        }
+        boolean isCopied = catalog.isPending(table) || table.lacks(leaf);
+        if (isCopied ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
             return;
         }
         try {
@@ -197,6 +201,12 @@ public final class ChangeDecoder {
             }
         } catch (UnfitValueException e) {
             catalog.holdAsText(table, e);
+        }
+    }
+
+    private void stray(long leaf) {
+        if (!alreadyPublished) {
+            copier.strays().changed(leaf, listed);
         }
     }
 
@@ -213,6 +223,7 @@ public final class ChangeDecoder {
 
     private void truncate(Set<Long> leaves) {
         upkeep.settle();
+        leaves.stream().filter(leaf -> catalog.ownerOf(leaf) == null).forEach(this::stray);
         for (MirroredTable table : leaves.stream()
                 .map(catalog::ownerOf)
                 .filter(Objects::nonNull)

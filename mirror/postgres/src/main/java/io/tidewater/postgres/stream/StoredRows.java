@@ -152,7 +152,7 @@ public final class StoredRows {
                 passingOn(into, Operation.INSERT, idsOf(wanted), (_, value) -> value));
     }
 
-    /** @param limits by the id of a column of text, its new length in characters */
+    /** @param limits by the id of a column of text, its new length in characters, each of which may be one byte */
     boolean fitWithin(MirroredTable table, Map<Integer, Integer> limits) {
         return limits.entrySet().stream()
                 .allMatch(limit -> all(
@@ -161,8 +161,7 @@ public final class StoredRows {
                         List.of(limit.getKey()),
                         Filter.TRUE,
                         (columns, row) -> !(columns.getFirst().value(row) instanceof Value.OfBytes(byte[] text)
-                                && text.length > limit.getValue()
-                                && text[text.length - 1] == ' ')));
+                                && text.length > limit.getValue())));
     }
 
     /** @param given the table's columns that the values are for; the others are null */

@@ -46,7 +46,10 @@ public final class Upkeep {
     /** One statement drops many, and their table may be among them. */
     private final Set<Long> droppedPartitions = new LinkedHashSet<>();
 
-    /** By oid, the tables that have lost their key. The next statement may well give it back, on another index. */
+    /**
+     * By oid, the tables that have lost their key. The next statement may well give it back, on another index, so the
+     * catalog has the rest of their descriptions and still the old key.
+     */
     private final Map<Long, Notice.Described> keyless = new LinkedHashMap<>();
 
     /** By oid, the names of the columns that a rewrite has computed, until their table is described. */
@@ -86,7 +89,9 @@ public final class Upkeep {
     private void settleDescriptions() {
         settleDrops();
         if (!keyless.isEmpty()) {
-            keyless.values().forEach(this::apply);
+            keyless.values()
+                    .forEach(notice -> known(notice)
+                            .ifPresent(table -> apply(notice.of(table.source().withKey(List.of())))));
             keyless.clear();
         }
     }
@@ -118,22 +123,22 @@ public final class Upkeep {
 
     void describe(Notice.Described notice) {
         settleDrops();
-        boolean hadKey =
-                known(notice).filter(it -> !it.source().key().isEmpty()).isPresent();
-        Notice.Described earlier = keyless.remove(notice.oid());
-        if (earlier != null && !differsOnlyInKey(earlier, notice)) {
-            apply(earlier);
-            apply(notice);
-        } else if (hadKey && notice.table().filter(it -> it.key().isEmpty()).isPresent()) {
+        keyless.remove(notice.oid());
+        SourceTable before = known(notice).map(MirroredTable::source).orElse(null);
+        SourceTable now = notice.table().orElse(null);
+        if (before != null && now != null && mayRegainKey(before, now)) {
             keyless.put(notice.oid(), notice);
+            apply(notice.of(now.withKey(before.key())));
         } else {
             apply(notice);
         }
     }
 
-    private static boolean differsOnlyInKey(Notice.Described one, Notice.Described other) {
-        return one.table().map(SourceTable::leaves).equals(other.table().map(SourceTable::leaves))
-                && one.table().map(SourceTable::columns).equals(other.table().map(SourceTable::columns));
+    private static boolean mayRegainKey(SourceTable before, SourceTable now) {
+        return !before.key().isEmpty()
+                && now.key().isEmpty()
+                && now.couldBeKeyedBy(before.key())
+                && now.leaves().equals(before.leaves());
     }
 
     private void apply(Notice.Described notice) {
@@ -150,7 +155,8 @@ public final class Upkeep {
         now.ifPresent(source -> known(notice).ifPresent(table -> checkLengths(table, source)));
         List<MirroredTable> attached = attached(notice).stream()
                 .filter(from -> known(notice)
-                        .filter(into -> stored.isWorthMoving(from, into))
+                        // A copy under way reads only the leaves that it began with.
+                        .filter(into -> !catalog.isPending(into) && stored.isWorthMoving(from, into))
                         .isPresent())
                 .toList();
         Set<Long> filled = new HashSet<>();
@@ -263,7 +269,7 @@ public final class Upkeep {
         return detached;
     }
 
-    /** Casting text to a shorter varchar cuts off spaces, and fails on anything else. */
+    /** Casting text to a shorter varchar cuts off spaces. An explicit cast cuts off anything. */
     private void checkLengths(MirroredTable table, SourceTable now) {
         Map<Integer, Integer> limits = table.newLengthLimits(now);
         if (!limits.isEmpty()

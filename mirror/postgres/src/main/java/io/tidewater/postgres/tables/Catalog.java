@@ -1,11 +1,14 @@
 package io.tidewater.postgres.tables;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import io.tidewater.base.Json;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +41,14 @@ public final class Catalog {
             List<MirroredTable> tables,
             Attributes database,
             Optional<Set<Integer>> pending,
-            List<Absentees.Absentee> absentees) {
-        public static final Stored EMPTY = new Stored(1, List.of(), Attributes.NONE, Optional.of(Set.of()), List.of());
+            List<Absentees.Absentee> absentees,
+            Set<String> formerNames) {
+        public static final Stored EMPTY =
+                new Stored(1, List.of(), Attributes.NONE, Optional.of(Set.of()), List.of(), Set.of());
 
         public Stored {
             absentees = Objects.requireNonNullElse(absentees, List.of());
+            formerNames = Objects.requireNonNullElse(formerNames, Set.of());
         }
 
         /** Up to version 0.2.0 tables were copied in the order of their ids, and only the last finished one was noted. */
@@ -54,7 +61,8 @@ public final class Catalog {
                             .filter(table -> !table.startedEmpty() && table.id() > id)
                             .map(MirroredTable::id)
                             .collect(Collectors.toSet()))),
-                    absentees);
+                    absentees,
+                    formerNames);
         }
 
         public boolean isPending(MirroredTable table) {
@@ -65,7 +73,11 @@ public final class Catalog {
     private final MirrorWriter mirrorWriter;
     private final Absentees absentees;
     private final Map<Long, MirroredTable> byOid = new HashMap<>();
-    private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
+
+    /** By leaf, the oids of the tables that list it. While a partition moves, its old and its new table both do. */
+    private final Multimap<Long, Long> byLeaf = LinkedHashMultimap.create();
+
+    private final FormerNames formerNames;
     private final Set<Integer> pending = new HashSet<>();
     private final NavigableMap<Integer, MirroredTable> unfinished = new TreeMap<>();
 
@@ -82,12 +94,18 @@ public final class Catalog {
         this.absentees = new Absentees(stored.absentees());
         this.database = stored.database();
         this.nextId = stored.nextId();
+        this.formerNames = new FormerNames(stored.formerNames());
         stored.tables().forEach(table -> put(table, stored.isPending(table)));
     }
 
     public Stored stored() {
         return new Stored(
-                nextId, List.copyOf(byOid.values()), database, Optional.of(Set.copyOf(pending)), absentees.stored());
+                nextId,
+                List.copyOf(byOid.values()),
+                database,
+                Optional.of(Set.copyOf(pending)),
+                absentees.stored(),
+                formerNames.stored());
     }
 
     /** Rises whenever {@link #stored} changes. */
@@ -95,14 +113,25 @@ public final class Catalog {
         return revision;
     }
 
-    /** The table whose rows a relation holds, if it is mirrored. */
+    /** The table whose rows a relation holds, if exactly one lists it. */
     public @Nullable MirroredTable ownerOf(long leaf) {
-        return byLeaf.get(leaf);
+        Collection<Long> oids = byLeaf.get(leaf);
+        return oids.size() == 1 ? byOid.get(oids.iterator().next()) : null;
+    }
+
+    /** The tables that list a relation among their leaves. If several still do when it is written to, a description is stale. */
+    public List<MirroredTable> claimantsOf(long leaf) {
+        return byLeaf.get(leaf).stream().map(byOid::get).toList();
     }
 
     /** The table that has this oid, or a partition with it. */
     public Optional<MirroredTable> find(long oid) {
-        return Optional.ofNullable(byOid.getOrDefault(oid, byLeaf.get(oid)));
+        return Optional.ofNullable(byOid.get(oid))
+                .or(() -> claimantsOf(oid).stream().findFirst());
+    }
+
+    public boolean hasPartitionedTables() {
+        return byOid.keySet().stream().anyMatch(oid -> !byLeaf.containsEntry(oid, oid));
     }
 
     /** What {@link #describe} is likely to make of a table once the notice commits, unless it will need a copy. */
@@ -115,9 +144,14 @@ public final class Catalog {
             if (altered.isPresent() || !notice.emptyLeaves().containsAll(now.leaves())) {
                 return altered;
             }
+            // Its feed must begin with a truncation, which would come after the rows that went ahead.
+            if (known != null
+                    || formerNames.mayInclude(now)
+                    || byOid.values().stream().anyMatch(it -> it.source().hasNameOf(now))) {
+                return Optional.empty();
+            }
             int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
-            return Optional.of(MirroredTable.create(id, now, true, known == null ? Set.of() : known.textColumns())
-                    .succeeding(firstIdOf(now, known)));
+            return Optional.of(MirroredTable.create(id, now, true, Set.of()).succeeding(firstIdOf(now, null)));
         });
     }
 
@@ -189,6 +223,9 @@ public final class Catalog {
         boolean wasPending = isPending(known);
         remove(known);
         put(now, wasPending);
+        if (!now.source().hasNameOf(known.source())) {
+            formerNames.add(known.source());
+        }
         if (now.schema().version() != known.schema().version()) {
             mirrorWriter.define(now);
         }
@@ -257,7 +294,10 @@ public final class Catalog {
 
     /** The rows of a table or partition changed without row events. */
     public void rowsChanged(long oid, String reason) {
-        find(oid).ifPresent(table -> copyAgain(table, reason));
+        Stream.concat(Stream.ofNullable(byOid.get(oid)), claimantsOf(oid).stream())
+                .distinct()
+                .toList()
+                .forEach(table -> copyAgain(table, reason));
     }
 
     public void copyAgain(MirroredTable table, String reason) {
@@ -289,7 +329,8 @@ public final class Catalog {
     }
 
     private void create(SourceTable source, boolean empty, Set<Integer> textColumns, @Nullable MirroredTable earlier) {
-        Integer reserved = empty ? reservedIds.remove(source) : null;
+        boolean hadFeed = earlier != null || formerNames.mayInclude(source);
+        Integer reserved = empty && !hadFeed ? reservedIds.remove(source) : null;
         MirroredTable table = MirroredTable.create(reserved == null ? nextId++ : reserved, source, empty, textColumns)
                 .succeeding(firstIdOf(source, earlier));
         absentees.forget(source.oid());
@@ -297,6 +338,9 @@ public final class Catalog {
         mirrorWriter.define(table);
         if (!empty) {
             mirrorWriter.setCopying(table, true);
+        }
+        if (hadFeed) {
+            mirrorWriter.restartFeed(table);
         }
     }
 
@@ -308,13 +352,14 @@ public final class Catalog {
 
     private void drop(MirroredTable table) {
         remove(table);
+        formerNames.add(table.source());
         mirrorWriter.drop(table);
     }
 
     private void put(MirroredTable table, boolean awaitsCopy) {
         revision++;
         byOid.put(table.source().oid(), table);
-        table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table));
+        table.source().leaves().forEach(leaf -> byLeaf.put(leaf, table.source().oid()));
         if (awaitsCopy) {
             pending.add(table.id());
         }
@@ -326,10 +371,9 @@ public final class Catalog {
     private void remove(MirroredTable table) {
         revision++;
         byOid.remove(table.source().oid());
-        // While a partition moves, its old and its new table both list it.
         table.source()
                 .leaves()
-                .forEach(leaf -> byLeaf.computeIfPresent(leaf, (_, owner) -> owner.id() == table.id() ? null : owner));
+                .forEach(leaf -> byLeaf.remove(leaf, table.source().oid()));
         pending.remove(table.id());
         unfinished.remove(table.id());
     }

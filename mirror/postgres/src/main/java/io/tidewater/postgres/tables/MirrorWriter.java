@@ -217,6 +217,12 @@ public final class MirrorWriter {
         sink.setCopying(TRANSACTION, table.id(), copying);
     }
 
+    /** Tells those who read an earlier feed under this table's name that its rows are void. */
+    void restartFeed(MirroredTable table) {
+        unsettled.add(table.id());
+        sink.truncate(TRANSACTION, table.schema());
+    }
+
     void drop(MirroredTable table) {
         index.clear(table);
         sink.dropTable(TRANSACTION, table.id());

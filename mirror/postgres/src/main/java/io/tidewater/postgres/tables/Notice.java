@@ -40,6 +40,10 @@ public sealed interface Notice {
         public Described {
             locked = Objects.requireNonNullElse(locked, Set.of());
         }
+
+        public Described of(SourceTable other) {
+            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked);
+        }
     }
 
     /** The values in a table or partition may have changed without row events. */

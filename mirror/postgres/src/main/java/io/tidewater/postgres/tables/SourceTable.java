@@ -52,6 +52,31 @@ public record SourceTable(
                 attributes);
     }
 
+    public SourceTable withKey(List<Integer> other) {
+        return new SourceTable(
+                oid,
+                namespace,
+                name,
+                columns,
+                other,
+                sentColumns,
+                lastColumnNumber,
+                leaves,
+                partitions,
+                spellings,
+                attributes);
+    }
+
+    /** Whether these columns exist and hold no null. */
+    public boolean couldBeKeyedBy(List<Integer> numbers) {
+        return numbers.stream()
+                .allMatch(number -> column(number).filter(SourceColumn::notNull).isPresent());
+    }
+
+    boolean hasNameOf(SourceTable other) {
+        return namespace.equals(other.namespace) && name.equals(other.name);
+    }
+
     /** As the link's snapshot sees it; empty unless it is a mirrored table. */
     public static Optional<SourceTable> describe(Link link, long oid) {
         return link.one("SELECT @mirror@.describe(?::oid)::text", row -> Optional.ofNullable(row.getString(1)), oid)

@@ -6,6 +6,9 @@ CREATE OR REPLACE FUNCTION @mirror@.changed_since_snapshot (root oid) RETURNS bo
   classes AS (SELECT xmax, relnamespace FROM pg_class WHERE oid = ANY (ARRAY(SELECT id FROM parts))),
   replacers(id) AS (
     SELECT xmax FROM classes UNION ALL SELECT xmax FROM pg_attribute WHERE attrelid = root
+    -- A partition that has been detached or dropped is no longer among the parts.
+    UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = ANY (ARRAY(SELECT id FROM parts))
+    UNION ALL SELECT xmax FROM pg_index WHERE indrelid = root AND indisprimary
     UNION ALL SELECT xmax FROM pg_namespace WHERE oid = ANY (ARRAY(SELECT relnamespace FROM classes)))
   SELECT EXISTS (SELECT FROM parts WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND attname = 'ctid'))
     -- Rows carry only the low half of a transaction's id.

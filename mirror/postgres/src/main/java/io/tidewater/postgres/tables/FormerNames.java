@@ -1,0 +1,33 @@
+package io.tidewater.postgres.tables;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The names that mirrored tables have given up. A feed is read by name, so a reader may still hold the rows of the table
+ * that had one when the next table takes it.
+ */
+final class FormerNames {
+    /** Past so many, every name counts as one. */
+    private static final int MAX_NAMES = 10_000;
+
+    private final Set<String> names;
+
+    FormerNames(Set<String> stored) {
+        this.names = new HashSet<>(stored);
+    }
+
+    Set<String> stored() {
+        return Set.copyOf(names);
+    }
+
+    void add(SourceTable table) {
+        if (names.size() < MAX_NAMES) {
+            names.add(table.toString());
+        }
+    }
+
+    boolean mayInclude(SourceTable table) {
+        return names.size() >= MAX_NAMES || names.contains(table.toString());
+    }
+}

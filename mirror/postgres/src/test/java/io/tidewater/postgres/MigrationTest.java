@@ -1,0 +1,131 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.testkit.Eventually;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** DDL beside other DDL, open writers and copies. No change may be lost over it. */
+class MigrationTest extends OnEachVersion {
+    private static final String PARTED = """
+            CREATE TABLE p (id int PRIMARY KEY, v int) PARTITION BY RANGE (id);
+            CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (1000); INSERT INTO p VALUES (1, 0), (2, 0)""";
+    private static final String STAGED =
+            "CREATE TABLE p2 (id int PRIMARY KEY, v int); INSERT INTO p2 VALUES (1001, 0), (1002, 0)";
+    private static final String ATTACH = "ALTER TABLE p ATTACH PARTITION p2 FOR VALUES FROM (1000) TO (2000)";
+
+    @BeforeEach
+    void sampleNoRows() {
+        rig.set("source.audit_interval", "1h");
+    }
+
+    @Test
+    void aTableThatLosesItsKeyAndBecomesAPartitionKeepsItsChanges() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, day int NOT NULL); INSERT INTO t VALUES (1, 1), (2, 2)");
+        rig.start();
+        rig.sql("""
+                ALTER TABLE t RENAME TO old; ALTER TABLE old DROP CONSTRAINT t_pkey;
+                CREATE TABLE t (id int, day int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+                CREATE TABLE new PARTITION OF t FOR VALUES FROM (10) TO (20);
+                ALTER TABLE t ATTACH PARTITION old FOR VALUES FROM (MINVALUE) TO (10)""");
+        rig.assertMirrored();
+        rig.sql("INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE id = 1");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void ddlAtAnOldSnapshotBesideAnAttachOrADetachLosesNoChange() throws SQLException {
+        rig.sql(PARTED, STAGED);
+        rig.start();
+        atOldSnapshot("ALTER TABLE p2 ALTER v SET STATISTICS 200", ATTACH);
+        atOldSnapshot(
+                "ALTER TABLE p DETACH PARTITION p2", "CREATE TABLE p3 PARTITION OF p FOR VALUES FROM (2000) TO (3000)");
+    }
+
+    private void atOldSnapshot(String meanwhile, String ddl) throws SQLException {
+        try (Connection migration = rig.connect()) {
+            migration.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            rig.sql(meanwhile);
+            rig.settled();
+            migration.createStatement().execute(ddl + "; COMMIT");
+        }
+        rig.assertMirrored();
+        rig.sql("UPDATE p2 SET v = v + 1");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTableThatIsAttachedWhileItsParentIsCopiedKeepsItsRows() {
+        rig.sql(PARTED, "INSERT INTO p SELECT generate_series(3, 999), 0");
+        rig.set("source.copy_rate", "1000");
+        CopyGate gate = rig.holdCopy("p1", 1);
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(1);
+        rig.sql(STAGED, ATTACH);
+        gate.open();
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aWriterThatIsOpenWhileATypeChangesLeavesNoOldText() throws SQLException {
+        rig.sql("""
+                CREATE TYPE state AS ENUM ('new', 'sent'); CREATE TYPE size AS (w int, h int);
+                CREATE TABLE listed (id int PRIMARY KEY, s state[]); CREATE TABLE keyed (s state[] PRIMARY KEY);
+                CREATE TABLE sized (id int PRIMARY KEY, s size); CREATE TABLE bag (s size)""");
+        rig.start();
+        try (Connection writer = rig.connect()) {
+            writer.createStatement().execute("""
+                    BEGIN; INSERT INTO listed VALUES (1, '{new}'); INSERT INTO keyed VALUES ('{new}');
+                    INSERT INTO sized VALUES (1, (3, 4)); INSERT INTO bag VALUES ((3, 4))""");
+            rig.sql("ALTER TYPE state RENAME VALUE 'new' TO 'open'; ALTER TYPE size DROP ATTRIBUTE w");
+            rig.awaitProblem("A table can be read once it is copied");
+            for (int commit = 0; commit < 3; commit++) { // At each, capture may start on a copy.
+                rig.caughtUp();
+            }
+            writer.createStatement().execute("COMMIT");
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aDefaultSurvivesAKeyThatIsRebuiltAroundARewrite() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX by_id ON t (id); INSERT INTO t VALUES (1)");
+        rig.start();
+        rig.sql(
+                "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD n int DEFAULT 5; CLUSTER t USING by_id; ALTER TABLE t ADD PRIMARY KEY (id)");
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aCastToADomainThatCutsTextIsFollowed() {
+        rig.sql(
+                "CREATE DOMAIN code AS varchar(3); CREATE TABLE t (id int PRIMARY KEY, c text); INSERT INTO t VALUES (1, 'abcdef')");
+        rig.start();
+        rig.sql("ALTER TABLE t ALTER c TYPE code USING c::code");
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aRowOfAPartitionThatWasNeverAnnouncedStopsItsTableAtThatCommit() {
+        rig.sql(PARTED);
+        rig.start();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unannounced("CREATE TABLE p2 PARTITION OF p DEFAULT");
+        rig.sql("INSERT INTO p VALUES (1001, 0)");
+        long inserted = rig.endOfLog();
+        rig.expectRepairs();
+        rig.startCapture();
+        Eventually.until("the row has arrived", () -> rig.contents().get("p").size() == 3);
+
+        Snapshot then = rig.at(inserted);
+        assertThat(MirrorRig.isReadable(then, MirrorRig.table(then, "p"))).isFalse();
+    }
+}
