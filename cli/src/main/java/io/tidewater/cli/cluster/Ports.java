@@ -1,14 +1,8 @@
 package io.tidewater.cli.cluster;
 
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.PortClaims;
 import io.tidewater.base.UserError;
-import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds ports on loopback for a local cluster. */
@@ -19,29 +13,19 @@ final class Ports {
     /** Linux hands out ports to clients from 32768, and some hosts from here, where they could take a stopped node's. */
     private static final int FIRST_CLIENT_PORT = 16_384;
 
-    private static final int ATTEMPTS = 500;
     private static final int BLOCK = 64;
-    /** Held so that they are not collected, which would close them. */
-    private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
 
     private Ports() {}
 
-    /** Finds free ports and keeps other clusters off them while this process lives, since nodes bind them much later. */
     static int freeBase(int portsNeeded) {
-        return ThreadLocalRandom.current()
-                .ints(ATTEMPTS, 0, (FIRST_CLIENT_PORT - RANGE - FIRST_BASE) / BLOCK)
-                .map(block -> FIRST_BASE + block * BLOCK)
-                .filter(base -> IntStream.iterate(base, port -> port < base + portsNeeded, port -> port + BLOCK)
-                        .allMatch(Ports::claim))
-                .filter(base -> IntStream.range(base, base + portsNeeded).allMatch(Ports::isFree))
-                .findFirst()
+        return PortClaims.claim(FIRST_BASE, FIRST_CLIENT_PORT - RANGE, BLOCK, portsNeeded)
                 .orElseThrow(() -> new UserError(
                         "No range of %d ports is free. Choose one with --base-port.".formatted(portsNeeded)));
     }
 
     static void requireFree(NodeSpec node) {
         IntStream.range(node.port(), node.port() + NodeSpec.PORTS)
-                .filter(port -> !isFree(node.host(), port))
+                .filter(port -> !PortClaims.isFree(node.host(), port))
                 .findFirst()
                 .ifPresent(port -> {
                     throw new UserError(
@@ -51,27 +35,6 @@ final class Ports {
     }
 
     static boolean isOnThisMachine(NodeSpec node) {
-        return isFree(node.host(), 0);
-    }
-
-    /** Claims a block by the UDP port of its first number, which leaves the TCP port to the node. */
-    private static boolean claim(int block) {
-        try {
-            return CLAIMS.add(new DatagramSocket(block, InetAddress.getLoopbackAddress()));
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    private static boolean isFree(int port) {
-        return isFree(LOOPBACK, port);
-    }
-
-    private static boolean isFree(String host, int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getByName(host))) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
+        return PortClaims.isFree(node.host(), 0);
     }
 }

@@ -3,23 +3,20 @@ package io.tidewater.testkit;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.PortClaims;
 import io.tidewater.base.Role;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Addresses and disks for nodes that a test runs in its own process. */
 public final class TestNodes {
+    private static final int FIRST_PORT = 2_000;
     /** Below the ports of local clusters and of outgoing connections, so that a stopped node's stay free. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 9_000));
+    private static final int END_OF_PORTS = 10_000;
 
     private TestNodes() {}
 
@@ -54,19 +51,7 @@ public final class TestNodes {
     }
 
     static int freePorts() {
-        while (true) {
-            int first = NEXT_PORT.getAndAdd(NodeSpec.PORTS);
-            if (IntStream.range(first, first + NodeSpec.PORTS).allMatch(TestNodes::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
+        return PortClaims.claim(FIRST_PORT, END_OF_PORTS, NodeSpec.PORTS, NodeSpec.PORTS)
+                .orElseThrow();
     }
 }
