@@ -60,6 +60,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final Admission admission;
     private final CatchUp catchUp;
     private final AppendOrder order = new AppendOrder(() -> division().getRaftLog());
+    private final RatisThreads threads;
     private final RaftServer server;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -104,7 +105,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                         .callExecutor(new CallThreads(config.group())));
         new Transport.Listener(follower -> followers.put(follower.getId(), follower), this::fail, incarnations::stamp)
                 .addTo(parameters);
+        this.threads = new RatisThreads(config.self().name(), this::fail);
         this.server = RaftServer.newBuilder()
+                .setThreadGroup(threads)
                 .setServerId(RaftPeerId.valueOf(config.self().name()))
                 .setGroup(RatisSettings.group(config))
                 .setOption(RaftStorage.StartupOption.RECOVER)
@@ -157,6 +160,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         if (!division().getInfo().isAlive()) {
             throw new IOException("Ratis has stopped");
         }
+        threads.requireElectionOfCandidate(division());
         if (adapter.reconcileLeadership() && !succession().isHandingOver()) {
             server.transferLeadership(
                     new TransferLeadershipRequest(ClientId.randomId(), server.getId(), group, 0, null, 1000));
@@ -297,6 +301,10 @@ final class RatisRun implements Admission.Local, AutoCloseable {
             }
         }
         return Optional.empty();
+    }
+
+    boolean isAdmitted() {
+        return admission.floor() != null && !incarnations.isReplaced();
     }
 
     boolean hasCaughtUp() {

@@ -59,6 +59,7 @@ final class Succession {
     private long leaderOpenAt = System.nanoTime();
     private volatile boolean orphaned;
     private volatile boolean handingOver;
+    private volatile boolean handedOver;
     private volatile boolean stoodEarly;
 
     /** @param followersIndex the last entry that followers enough for a majority of the group have synced */
@@ -83,6 +84,10 @@ final class Succession {
 
     boolean isHandingOver() {
         return handingOver;
+    }
+
+    boolean hasHandedOver() {
+        return handedOver;
     }
 
     boolean hasStoodEarly() {
@@ -177,6 +182,7 @@ final class Succession {
         }
         String successor = best(fit).name();
         LOG.warn("This member's disk is {}, so it hands the lead to {}", unfitness, successor);
+        handedOver = true;
         handingOver = true;
         try {
             division.getRaftServer()

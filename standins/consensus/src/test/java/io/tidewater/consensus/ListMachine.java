@@ -9,13 +9,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Remembers the first word of every entry. */
 final class ListMachine implements StateMachine {
     record Saved(long index, List<String> words) {}
 
     private final List<String> words = new ArrayList<>();
+    private final Map<String, Long> indexes = new HashMap<>();
     private long index;
     volatile long hold = Long.MAX_VALUE;
     volatile boolean restoredSnapshot;
@@ -28,6 +31,11 @@ final class ListMachine implements StateMachine {
 
     synchronized List<String> words() {
         return List.copyOf(words);
+    }
+
+    /** Of a word that this machine has applied itself. */
+    synchronized long indexOf(String word) {
+        return indexes.get(word);
     }
 
     static String word(Entry entry) {
@@ -60,6 +68,7 @@ final class ListMachine implements StateMachine {
         }
         index = entry.index();
         words.add(word(entry));
+        indexes.put(words.getLast(), index);
         return count();
     }
 

@@ -31,6 +31,44 @@ class RecoveryTest {
     Path directory;
 
     @Test
+    void aLoneMemberWhoseElectionFailedStandsAgain() throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            group.write(1);
+            group.stop(0);
+            // Ratis cannot write the draft of its term and vote, as on a full disk.
+            Path draft = Segment.directory(group.config(0, false)).resolve("raft-meta.tmp");
+            Path obstacle = Files.createDirectories(draft.resolve("obstacle"));
+
+            group.start(0);
+            until(
+                    "it reports the failure",
+                    () -> group.replicas[0].status().problems().stream()
+                            .anyMatch(problem -> problem.contains("election failed")));
+            Files.delete(obstacle);
+            Files.deleteIfExists(draft);
+
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aDamagedListOfMembersIsWrittenAgain() throws IOException {
+        try (var group = new TestGroup(directory, 1, RARELY)) {
+            group.startAll();
+            group.write(1);
+            group.stop(0);
+            Path members = group.files(0, "members").getFirst();
+            TestNodes.flipBit(members, 2);
+
+            group.startAll();
+
+            assertThat(members).hasContent(group.name(0));
+        }
+    }
+
+    @Test
     void twoWipedMembersWaitForTheOneThatHasTheLog() throws Exception {
         try (var group = new TestGroup(directory, 3, OFTEN)) {
             group.startAll();

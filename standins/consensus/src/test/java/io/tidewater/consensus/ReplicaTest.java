@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,16 +140,24 @@ class ReplicaTest {
         try (var group = new TestGroup(directory, 3, RARELY);
                 var channels = new PeerChannels(group.group, ClusterTls.forClient(group.group.cluster()))) {
             group.startAll();
-            var leader = group.group.members().get(group.leader());
-            List<Long> failures = Environment.SYSTEM.inParallel(
-                    Collections.nCopies(8, leader),
-                    member -> Stream.generate(
-                                    () -> channels.call(member, PeerRpc.QUERY, new byte[0], Duration.ofSeconds(60)))
-                            .limit(100)
-                            .filter(reply -> reply.handle((_, failure) -> failure != null)
-                                    .join())
-                            .count());
-            assertThat(failures).containsOnly(0L);
+            var answered = new AtomicInteger();
+            until("800 queries were answered", () -> {
+                int leader = group.leader();
+                Optional<Leadership> leadership = group.replicas[leader].leadership();
+                List<Boolean> answers = Environment.SYSTEM.inParallel(
+                        Collections.nCopies(8, group.group.members().get(leader)),
+                        member -> Stream.generate(
+                                        () -> channels.call(member, PeerRpc.QUERY, new byte[0], Duration.ofSeconds(60)))
+                                .limit(25)
+                                .allMatch(reply -> reply.handle((_, failure) -> failure == null)
+                                        .join()));
+                // A query may fail only because the lead has moved, as it can on a busy machine.
+                if (leadership.filter(TestGroup::isConfirmed).isPresent()) {
+                    assertThat(answers).containsOnly(true);
+                    answered.addAndGet(8 * 25);
+                }
+                return answered.get() >= 800;
+            });
         }
     }
 

@@ -46,12 +46,12 @@ class SuccessionTest {
         try (var group = new TestGroup(directory, 3, RARELY)) {
             group.startAll();
             int full = group.leader();
-            Leadership leadership = group.leadership();
             group.machines[group.after(full, 1)].hasRoom = false;
             group.machines[full].hasRoom = false;
 
             Thread.sleep(Succession.STEP.multipliedBy(40));
-            assertThat(leadership.isActive()).isTrue();
+            // On a busy machine a time-out may move the lead, which is no handover.
+            assertThat(group.replicas[full].run().succession().hasHandedOver()).isFalse();
 
             group.machines[group.after(full, 1)].hasRoom = true;
             until("another member leads", () -> group.leader() != full);

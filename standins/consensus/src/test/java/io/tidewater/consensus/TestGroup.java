@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** A group in this process, on real sockets and disks, that knows which entries it has acknowledged. */
 final class TestGroup implements AutoCloseable {
     static final int ENTRY_BYTES = 1000;
+    private static final int STALE_ENTRIES = 1000;
 
     Group group;
     final List<String> acknowledged = new ArrayList<>();
@@ -40,6 +41,10 @@ final class TestGroup implements AutoCloseable {
         this.replicas = new Replica[size];
         this.machines = new ListMachine[size];
         this.snapshotEveryBytes = snapshotEveryBytes;
+    }
+
+    String name(int member) {
+        return group.members().get(member).name();
     }
 
     Path disk(int member) {
@@ -84,9 +89,11 @@ final class TestGroup implements AutoCloseable {
         machines[member].hold = hold;
         machines[member].survivesLossOfLog = survivesLossOfLog;
         machines[member].beforeApply = beforeApply;
-        replicas[member] = Replica.start(
-                new GroupConfig(group, group.members().get(member), acceptDataLoss, 1 << 20, snapshotEveryBytes),
-                machines[member]);
+        replicas[member] = Replica.start(config(member, acceptDataLoss), machines[member]);
+    }
+
+    GroupConfig config(int member, boolean acceptDataLoss) {
+        return new GroupConfig(group, group.members().get(member), acceptDataLoss, 1 << 20, snapshotEveryBytes);
     }
 
     void startAll() throws IOException {
@@ -118,17 +125,15 @@ final class TestGroup implements AutoCloseable {
     }
 
     boolean leads(int member) {
-        return replicas[member]
-                .leadership()
-                .map(leadership -> leadership
-                        .confirm()
-                        .handle((_, failure) -> failure == null)
-                        .join())
-                .orElse(false);
+        return replicas[member].leadership().filter(TestGroup::isConfirmed).isPresent();
+    }
+
+    static boolean isConfirmed(Leadership leadership) {
+        return leadership.confirm().handle((_, failure) -> failure == null).join();
     }
 
     Leadership leadership() {
-        return replicas[leader()].leadership().orElseThrow();
+        return replicas[leader()].leadership().orElseGet(this::leadership);
     }
 
     /** The member that comes so many places after another. */
@@ -142,13 +147,64 @@ final class TestGroup implements AutoCloseable {
 
     /** Appends without waiting in between, and returns the index of the first entry. */
     long write(int count) {
-        Leadership leadership = leadership();
         List<String> words =
                 IntStream.range(0, count).mapToObj(_ -> "w" + written++).toList();
-        var appends = words.stream().map(word -> leadership.append(entry(word))).toList();
-        appends.forEach(CompletableFuture::join);
+        long first = commit(words);
         acknowledged.addAll(words);
-        return appends.getFirst().join().index();
+        return first;
+    }
+
+    /** The lead may move at any time. Its successor is then given the words that had no answer, unless it has them. */
+    private long commit(List<String> words) {
+        Leadership leadership = leadership();
+        var appends = words.stream().map(word -> leadership.append(entry(word))).toList();
+        List<String> unanswered = IntStream.range(0, words.size())
+                .filter(at ->
+                        appends.get(at).handle((_, failure) -> failure != null).join())
+                .mapToObj(words::get)
+                .toList();
+        if (unanswered.isEmpty()) {
+            return appends.getFirst().join().index();
+        }
+        ListMachine successor = machines[leader()];
+        List<String> lost = new ArrayList<>(unanswered);
+        lost.removeAll(successor.words());
+        if (lost.equals(words)) {
+            return commit(words);
+        }
+        if (!lost.isEmpty()) {
+            commit(lost);
+        }
+        return unanswered.equals(words)
+                ? successor.indexOf(words.getFirst())
+                : appends.getFirst().join().index();
+    }
+
+    /** Writes until no other member could bring this one up to date from its log. Returns the first new index. */
+    long writeUntilPurged(int absent) {
+        long first = write(1);
+        until("the log's start is purged", () -> {
+            boolean purged = running()
+                    .filter(member -> member != absent)
+                    .allMatch(member -> replicas[member].status().appliedIndex() >= first && !canRead(member, first));
+            if (!purged && replicas[leader()].status().appliedIndex() < first + STALE_ENTRIES / 2) {
+                write(10);
+            }
+            return purged;
+        });
+        return first;
+    }
+
+    /** Cuts off the leader with a log that reaches past what {@link #writeUntilPurged} writes, and returns it. */
+    int deposeWithStaleEntries(Partitions network) {
+        int deposed = leader();
+        Optional<Leadership> old = replicas[deposed].leadership();
+        network.isolate(name(deposed));
+        for (int i = 0; i < STALE_ENTRIES; i++) {
+            var _ = old.map(leadership -> leadership.append(ByteBuffer.wrap("stale".getBytes(UTF_8))));
+        }
+        until("it is deposed", () -> leader() != deposed);
+        return deposed;
     }
 
     void awaitAgreement() {

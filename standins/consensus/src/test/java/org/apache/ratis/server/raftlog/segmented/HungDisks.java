@@ -20,6 +20,12 @@ public final class HungDisks implements AutoCloseable {
         });
     }
 
+    /** No member that starts from now on ever changes its log's files. */
+    public static void hangAllForGood() {
+        CodeInjectionForTesting.put(
+                SegmentedRaftLogWorker.RUN_WORKER, (_, _, _) -> new CompletableFuture<Boolean>().join());
+    }
+
     public void hang(String member) {
         queues.get(member).offer(new SegmentedRaftLog.Task() {
             @Override

@@ -1,0 +1,48 @@
+package io.tidewater.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.ratis.server.RaftServer;
+
+/** The threads of one Ratis server. Ratis goes on without one that has died, so here that fails the run. */
+final class RatisThreads extends ThreadGroup {
+    /** Far longer than Ratis takes between changing its role and starting that role's thread. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final Consumer<Throwable> onFailure;
+    private long electingAt = System.nanoTime();
+
+    RatisThreads(String member, Consumer<Throwable> onFailure) {
+        super(member);
+        this.onFailure = onFailure;
+    }
+
+    /** An {@link Error} is the whole process's concern. */
+    @Override
+    public void uncaughtException(Thread thread, Throwable failure) {
+        onFailure.accept(failure);
+        if (failure instanceof Error) {
+            super.uncaughtException(thread, failure);
+        }
+    }
+
+    /** An election that fails, as when a full disk cannot take its term, only ends its thread, and leaves a candidate for ever. */
+    void requireElectionOfCandidate(RaftServer.Division member) throws IOException {
+        if (!member.getInfo().isCandidate() || isElecting()) {
+            electingAt = System.nanoTime();
+        } else if (System.nanoTime() - electingAt > PATIENCE.toNanos()) {
+            throw new IOException("Its election failed, perhaps because its disk is full");
+        }
+    }
+
+    private boolean isElecting() {
+        Thread[] threads = new Thread[2 * activeCount() + 1];
+        enumerate(threads);
+        return Arrays.stream(threads)
+                .filter(Objects::nonNull)
+                .anyMatch(thread -> thread.getName().matches(".*LeaderElection\\d+"));
+    }
+}
