@@ -16,9 +16,9 @@ import io.tidewater.store.blob.BlobHandler;
 import io.tidewater.store.blob.Copies;
 import io.tidewater.store.blob.Disk;
 import io.tidewater.store.blob.Peers;
+import io.tidewater.store.blob.Tenure;
 import io.tidewater.store.blob.Upkeep;
-import io.tidewater.store.namespace.Command;
-import io.tidewater.store.namespace.Member;
+import io.tidewater.store.namespace.Membership;
 import io.tidewater.store.namespace.NamespaceClient;
 import io.tidewater.store.s3.Bucket;
 import io.tidewater.store.s3.S3Handler;
@@ -53,17 +53,18 @@ public final class StoreNode implements Node {
     private final NamespaceClient namespace;
     private final Disk disk;
     private final Peers peers;
+    private final Tenure tenure;
     private final Upkeep upkeep;
     private final S3Handler s3;
     private final Server s3Port;
     private final Chore heartbeat;
-    private boolean joined;
 
     private StoreNode(NodeContext context, Closer resources) throws IOException {
         ClusterConfig config = context.config();
         this.self = context.self();
         this.resources = resources;
-        this.requiredCopies = Math.min(2, config.nodes(Role.STORE).size());
+        this.requiredCopies =
+                Math.min(Membership.REQUIRED_COPIES, config.nodes(Role.STORE).size());
         this.voter = NamespaceClient.voters(config).contains(self) ? new Voter(context) : null;
         if (voter != null) {
             resources.register(voter::close);
@@ -80,9 +81,10 @@ public final class StoreNode implements Node {
         SSLContext tls = ClusterTls.ifRequired(context);
         HttpClient client = stopLater(Http.client(tls));
         this.peers = new Peers(client, ClusterTls.scheme(config), token);
-        var copies = new Copies(self.name(), disk, peers, diskThreads, requiredCopies);
+        this.tenure = new Tenure(self, namespace, context.environment(), voter == null ? null : voter::isAdmitted);
+        var copies = new Copies(tenure, disk, peers, diskThreads, requiredCopies);
         this.upkeep = new Upkeep(
-                self.name(), disk, copies, peers, namespace, diskThreads, context.get(Settings.STORE_SCRUB_INTERVAL));
+                tenure, disk, copies, peers, namespace, diskThreads, context.get(Settings.STORE_SCRUB_INTERVAL));
         var bucket = new Bucket(
                 S3Location.of(config).bucket(),
                 namespace,
@@ -95,8 +97,8 @@ public final class StoreNode implements Node {
         context.metrics().watch("store_unavailable_total", s3::unavailable);
         context.metrics().watch("store_repairs_total", upkeep::repairs);
 
-        LifeCycle.start(
-                stopLater(Http.server("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, token))));
+        LifeCycle.start(stopLater(
+                Http.server("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, tenure, token))));
         this.s3Port = stopLater(Http.server("s3", self.host(), self.port(), tls, s3));
         this.heartbeat = resources.register(new Chore("heartbeat", HEARTBEAT, this::beat));
         resources.register(new Chore("load report", HEARTBEAT, this::reportLoad));
@@ -132,20 +134,12 @@ public final class StoreNode implements Node {
         return component;
     }
 
-    /** Joins at each start, and again after being given up for absent. A node that was removed stays out. */
     private void beat() throws IOException {
-        boolean absent = peers.membership()
-                .member(self.name())
-                .filter(member -> member.state() == Member.State.ABSENT)
-                .isPresent();
-        if (!joined || absent) {
-            joined = namespace
-                    .submit(new Command.Join(self.name(), self.host(), self.extraPort()))
-                    .isDone();
-        }
-        peers.update(namespace.heartbeat(self.name()));
+        peers.update(tenure.renew());
         // Until now a refused connection serves clients better, and spares a cold JVM their retries.
-        if (!s3Port.isStarted() && peers.membership().members().size() >= requiredCopies) {
+        if (!s3Port.isStarted()
+                && tenure.hasJoined()
+                && peers.membership().members().size() >= requiredCopies) {
             LifeCycle.start(s3Port);
         }
     }
@@ -163,7 +157,10 @@ public final class StoreNode implements Node {
     public NodeReport report() {
         NodeReport vote = voter == null ? new NodeReport(true, false, List.of()) : voter.report();
         List<String> problems = new ArrayList<>(vote.problems());
-        boolean connected = heartbeat.failure().isEmpty() && s3Port.isStarted();
+        tenure.problem().ifPresent(problems::add);
+        boolean connected = heartbeat.failure().isEmpty()
+                && s3Port.isStarted()
+                && tenure.problem().isEmpty();
         if (vote.serving()) {
             heartbeat.failure().ifPresent(cause -> problems.add("It cannot reach the namespace. " + cause));
         }

@@ -44,6 +44,10 @@ final class Voter implements AutoCloseable {
         metrics.watch("store_term", () -> replica.status().term());
     }
 
+    boolean isAdmitted() {
+        return replica.isAdmitted();
+    }
+
     void leadIfLeader() {
         replica.leadership().ifPresent(leadership -> machine.lead(leadership, repairAfter));
     }

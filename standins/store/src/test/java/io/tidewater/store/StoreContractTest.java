@@ -23,17 +23,19 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.SAME_THREAD) // One test counts the requests that a node gets.
 class StoreContractTest extends ObjectStoreContract {
     private static TestStore nodes;
-    private static S3ObjectStore client;
+    private static S3ObjectStore connection;
+    private static ObjectStore client;
 
     @BeforeAll
     static void start(@TempDir Path directory) {
         nodes = new TestStore(directory, 4, Map.of()).startAll();
-        client = nodes.client();
+        connection = nodes.client();
+        client = new PatientClient(connection);
     }
 
     @AfterAll
     static void stop() {
-        client.close();
+        connection.close();
         nodes.close();
     }
 

@@ -141,14 +141,14 @@ class StoreRecoveryTest {
                 var client = store.client();
                 var namespace = new NamespaceClient(store.config)) {
             put(client, 0, 2);
-            assertThat(client.create("0", new byte[5])).isInstanceOf(CreateResult.Exists.class);
+            assertThat(new PatientClient(client).create("0", new byte[5])).isInstanceOf(CreateResult.Exists.class);
             store.awaitCopies(2);
             store.stop(2);
             Path orphan = store.blobs(2).getFirst();
             orphan = Files.copy(
                     orphan,
                     orphan.resolveSibling(orphan.getFileName().toString().replaceFirst("^\\w{8}", "00000000")));
-            until("the delete goes through", () -> succeeds(() -> client.delete("1")));
+            new PatientClient(client).delete("1");
             store.start(2);
             assertThat(store.blobs(2))
                     .as("an upload that may yet commit stays")
@@ -156,7 +156,13 @@ class StoreRecoveryTest {
                     .contains(orphan);
 
             store.stop(2);
-            namespace.submit(new Command.StartGeneration(100));
+            until("the generation has begun", () -> {
+                try {
+                    return namespace.submit(new Command.StartGeneration(100)) != null;
+                } catch (IOException _) {
+                    return false; // The voters are electing a leader.
+                }
+            });
             store.start(2);
             store.awaitCopies(1);
             assertHolds(client, 1);
@@ -179,9 +185,10 @@ class StoreRecoveryTest {
             assertThat(client.create("more", new byte[1])).isInstanceOf(CreateResult.Unknown.class);
             assertThat(store.running.get(0).report().problems()).anyMatch(problem -> problem.contains("disk is full"));
             assertHolds(client, 4);
-            client.delete("3");
-            assertThat(client.get("3")).isEmpty();
-            assertThat(client.get("more")).isEmpty();
+            var patient = new PatientClient(client);
+            patient.delete("3");
+            assertThat(patient.get("3")).isEmpty();
+            assertThat(patient.get("more")).isEmpty();
         }
     }
 
@@ -214,28 +221,15 @@ class StoreRecoveryTest {
     }
 
     private static void put(ObjectStore client, int from, int to) {
-        IntStream.range(from, to)
-                .forEach(object -> until(
-                        "an object is stored",
-                        () -> !(client.create(Integer.toString(object), bytes(object))
-                                instanceof CreateResult.Unknown)));
+        var patient = new PatientClient(client);
+        IntStream.range(from, to).forEach(object -> patient.create(Integer.toString(object), bytes(object)));
     }
 
     /** A read may fail while nodes are down, but an answer must be right. */
     private static void assertHolds(ObjectStore client, int objects) {
+        var patient = new PatientClient(client);
         IntStream.range(0, objects)
-                .forEach(object -> until(
-                        "an object is read",
-                        () -> succeeds(() ->
-                                assertThat(client.get(Integer.toString(object))).contains(bytes(object)))));
-    }
-
-    private static boolean succeeds(Runnable request) {
-        try {
-            request.run();
-            return true;
-        } catch (StoreException _) {
-            return false;
-        }
+                .forEach(object ->
+                        assertThat(patient.get(Integer.toString(object))).contains(bytes(object)));
     }
 }

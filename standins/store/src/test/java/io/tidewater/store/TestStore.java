@@ -9,6 +9,7 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.objects.S3Location;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.TestNodes;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 /** Store nodes in this process, on real sockets and disks, without the injected delay. */
 final class TestStore implements AutoCloseable {
     final Map<Integer, Node> running = new ConcurrentHashMap<>();
-    final ClusterConfig config;
+    ClusterConfig config;
 
     TestStore(Path directory, int nodes, Map<String, String> settings) {
         config = ClusterConfig.generate(
@@ -64,8 +65,13 @@ final class TestStore implements AutoCloseable {
         });
     }
 
+    /** It gives a node four election time-outs to answer, so with this one a busy machine does not pass for a silent node. */
     S3ObjectStore client() {
-        return S3ObjectStore.open(config);
+        return client(S3Location.of(config));
+    }
+
+    S3ObjectStore client(S3Location location) {
+        return S3ObjectStore.open(config.withSettings(Map.of("cluster.election_timeout", "10s")), location);
     }
 
     List<Path> blobs(int node) {

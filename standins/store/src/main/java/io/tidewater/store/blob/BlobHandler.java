@@ -3,6 +3,7 @@ package io.tidewater.store.blob;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.store.namespace.BlobId;
+import io.tidewater.store.namespace.Run;
 import java.io.IOException;
 import java.security.MessageDigest;
 import org.eclipse.jetty.http.HttpFields;
@@ -21,11 +22,15 @@ public final class BlobHandler extends Handler.Abstract {
     static final String SIZE = "Blob-Size";
     static final String FROM = "Blob-From";
     static final String TO = "Blob-To";
+    /** In the reply to a PUT: the run whose disk has the copy. */
+    static final String RUN = "Blob-Run";
 
     private final Disk disk;
+    private final Tenure tenure;
     private final byte[] token;
 
-    public BlobHandler(Disk disk, String token) {
+    public BlobHandler(Disk disk, Tenure tenure, String token) {
+        this.tenure = tenure;
         this.disk = disk;
         this.token = token.getBytes(UTF_8);
     }
@@ -57,12 +62,22 @@ public final class BlobHandler extends Handler.Abstract {
         HttpFields headers = request.getHeaders();
         var blob = new Blob(BlobId.parse(request.getHttpURI().getPath().substring(1)), headers.getLongField(SIZE));
         switch (request.getMethod()) {
-            case "PUT" -> disk.receive(blob, new Progress(request, response).of(HttpBytes.source(request)));
+            case "PUT" -> receive(blob, request, response);
             case "GET" -> send(blob, headers.getLongField(FROM), headers.getLongField(TO), response);
             case "POST" -> check(blob);
             case "DELETE" -> disk.delete(blob.id());
             default -> response.setStatus(HttpStatus.METHOD_NOT_ALLOWED_405);
         }
+    }
+
+    private void receive(Blob blob, Request request, Response response) throws IOException {
+        Run run = requireRun();
+        disk.receive(blob, new Progress(request, response).of(HttpBytes.source(request)));
+        response.getHeaders().put(RUN, run.toString());
+    }
+
+    private Run requireRun() throws IOException {
+        return tenure.run().orElseThrow(() -> new IOException("This process does not have its node's name"));
     }
 
     private void send(Blob blob, long from, long to, Response response) throws IOException {
@@ -76,6 +91,7 @@ public final class BlobHandler extends Handler.Abstract {
     }
 
     private void check(Blob blob) throws IOException {
+        requireRun();
         if (!disk.vouchFor(blob)) {
             disk.suspect(blob.id());
             throw new IOException("No sound copy of " + blob.id());

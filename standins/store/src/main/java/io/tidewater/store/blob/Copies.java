@@ -2,6 +2,7 @@ package io.tidewater.store.blob;
 
 import io.tidewater.store.namespace.BlobId;
 import io.tidewater.store.namespace.Membership;
+import io.tidewater.store.namespace.Run;
 import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -26,14 +28,14 @@ public final class Copies {
 
     private static final Duration MAX_GRACE = Duration.ofMillis(300);
 
-    private final String self;
+    private final Tenure tenure;
     private final Disk disk;
     private final Peers peers;
     private final Executor diskThreads;
     private final int requiredCopies;
 
-    public Copies(String self, Disk disk, Peers peers, Executor diskThreads, int requiredCopies) {
-        this.self = self;
+    public Copies(Tenure tenure, Disk disk, Peers peers, Executor diskThreads, int requiredCopies) {
+        this.tenure = tenure;
         this.disk = disk;
         this.peers = peers;
         this.diskThreads = diskThreads;
@@ -41,10 +43,10 @@ public final class Copies {
     }
 
     /**
-     * Returns the nodes that have synced the bytes. They pass through a local file, which bounds memory and lets each
+     * Returns the nodes that have synced the bytes, each with the run that did. They pass through a local file, which bounds memory and lets each
      * node take them at its own pace.
      */
-    public List<String> write(BlobId id, long size, ByteSource bytes, Progress progress) throws IOException {
+    public Map<String, Run> write(BlobId id, long size, ByteSource bytes, Progress progress) throws IOException {
         Disk.Draft draft = disk.draft(id, size, bytes);
         Supplier<List<String>> nodes = () -> wellFirst(peers.membership().ranking(id));
         long began = System.nanoTime();
@@ -61,21 +63,23 @@ public final class Copies {
             }
             attempts.linger(Duration.ofNanos(
                     Math.clamp((System.nanoTime() - began) / 2, MIN_GRACE.toNanos(), MAX_GRACE.toNanos())));
-            return List.copyOf(attempts.successes().keySet());
+            return Map.copyOf(attempts.successes());
         } finally {
             var _ = attempts.allFinished().whenCompleteAsync((_, _) -> remove(draft), diskThreads);
         }
     }
 
-    private CompletableFuture<Void> store(String node, Disk.Draft draft, Runnable advanced) {
-        if (!node.equals(self)) {
+    /** A process that has lost its name treats the one that has it like any other node. */
+    private CompletableFuture<Run> store(String node, Disk.Draft draft, Runnable advanced) {
+        Run run = tenure.run().orElse(null);
+        if (run == null || !node.equals(tenure.name())) {
             return peers.store(node, draft.blob(), draft.file(), advanced);
         }
-        var kept = new CompletableFuture<Void>();
+        var kept = new CompletableFuture<Run>();
         diskThreads.execute(() -> {
             try {
                 disk.keep(draft);
-                kept.complete(null);
+                kept.complete(run);
             } catch (IOException | RuntimeException e) {
                 kept.completeExceptionally(e);
             }
@@ -116,7 +120,7 @@ public final class Copies {
     }
 
     private @Nullable BlobReader openLocal(StoredObject object) {
-        boolean listed = object.holders().contains(self);
+        boolean listed = object.holders().contains(tenure.name());
         try {
             return listed || disk.hasFile(object.blob()) ? disk.open(Blob.of(object)) : null;
         } catch (IOException _) {
@@ -137,7 +141,7 @@ public final class Copies {
 
     private ByteBuffer readRemote(StoredObject object, long from, long to) throws IOException {
         List<String> holders = new ArrayList<>(object.holders());
-        holders.remove(self);
+        tenure.run().ifPresent(_ -> holders.remove(tenure.name()));
         Collections.shuffle(holders);
         var attempts =
                 new Attempts<>(() -> wellFirst(holders), (node, _) -> peers.read(node, Blob.of(object), from, to));

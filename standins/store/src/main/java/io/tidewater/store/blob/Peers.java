@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidewater.store.namespace.Member;
 import io.tidewater.store.namespace.Membership;
+import io.tidewater.store.namespace.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -86,8 +87,8 @@ public final class Peers {
                 && (peer.inFlight.get() == 0 || now - peer.progressAt < QUIET_NANOS);
     }
 
-    /** Completes when the node has checked and synced the file. */
-    CompletableFuture<Void> store(String node, Blob blob, Path file, Runnable advanced) {
+    /** Completes when the node has checked and synced the file, with the run that did. */
+    CompletableFuture<Run> store(String node, Blob blob, Path file, Runnable advanced) {
         try {
             var buffers = new ByteBufferPool.Sized(http.getByteBufferPool(), true, SEND_BUFFER_BYTES);
             var body = new PathRequestContent("application/octet-stream", file, buffers);
@@ -96,12 +97,13 @@ public final class Peers {
                 advanced.run();
             };
             return call(
-                    node,
-                    HttpMethod.PUT,
-                    blob,
-                    request -> request.body(body)
-                            .headers(headers -> headers.put(Progress.PREFER, Progress.PROCESSING))
-                            .attribute(Progress.PROCESSING, listener));
+                            node,
+                            HttpMethod.PUT,
+                            blob,
+                            request -> request.body(body)
+                                    .headers(headers -> headers.put(Progress.PREFER, Progress.PROCESSING))
+                                    .attribute(Progress.PROCESSING, listener))
+                    .thenApply(reply -> Run.parse(String.valueOf(reply.get(BlobHandler.RUN))));
         } catch (UncheckedIOException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -122,7 +124,7 @@ public final class Peers {
     }
 
     /** Completes if the node has a sound, synced copy. It gives up early on a silent one, since other repairs wait meanwhile. */
-    CompletableFuture<Void> check(String node, Blob blob) {
+    CompletableFuture<?> check(String node, Blob blob) {
         return looksWell(node)
                 ? call(node, HttpMethod.POST, blob, _ -> {})
                         .orTimeout(2 * QUIET_NANOS + blob.size() * CHECK_NANOS_PER_BYTE, NANOSECONDS)
@@ -136,7 +138,7 @@ public final class Peers {
         }
     }
 
-    private CompletableFuture<Void> call(String node, HttpMethod method, Blob blob, Consumer<Request> details) {
+    private CompletableFuture<HttpFields> call(String node, HttpMethod method, Blob blob, Consumer<Request> details) {
         Optional<Member> member = membership.member(node);
         if (member.isEmpty()) {
             return CompletableFuture.failedFuture(new IOException(node + " is not a known node"));
@@ -152,7 +154,7 @@ public final class Peers {
                 .idleTimeout(SILENCE.toMillis(), MILLISECONDS)
                 .headers(headers -> headers.put(HttpHeader.AUTHORIZATION, token).put(BlobHandler.SIZE, blob.size()));
         details.accept(request);
-        var done = new CompletableFuture<Void>();
+        var done = new CompletableFuture<HttpFields>();
         request.send(result -> {
             int status = result.getResponse().getStatus();
             if (status == 0) {
@@ -162,7 +164,7 @@ public final class Peers {
             }
             peer.inFlight.decrementAndGet();
             if (result.isSucceeded() && status == HttpStatus.OK_200) {
-                done.complete(null);
+                done.complete(result.getResponse().getHeaders());
             } else {
                 String cause = status == 0 ? "cannot be reached" : "has no room, or no sound copy";
                 done.completeExceptionally(new IOException(node + " " + cause, result.getFailure()));

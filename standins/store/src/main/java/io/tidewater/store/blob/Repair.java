@@ -3,6 +3,7 @@ package io.tidewater.store.blob;
 import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.NamespaceClient;
 import io.tidewater.store.namespace.Placement;
+import io.tidewater.store.namespace.Run;
 import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletionException;
  * holders, and never works on one blob twice at once. It lists a copy only after syncing it, and deletes one only after
  * an unlisting has committed, which also voids any listing of its own that is still on its way.
  */
-record Repair(String self, Disk disk, Copies copies, Peers peers, NamespaceClient namespace) {
+record Repair(String self, Run run, Disk disk, Copies copies, Peers peers, NamespaceClient namespace) {
     /** Fetches, mends or drops the copy. */
     void reconcile(Placement placement) throws IOException {
         StoredObject object = placement.object();
@@ -63,7 +64,7 @@ record Repair(String self, Disk disk, Copies copies, Peers peers, NamespaceClien
 
     private boolean setHolder(StoredObject object, boolean holds) throws IOException {
         return namespace
-                .submit(new Command.SetHolder(object.blob(), object.revision(), self, holds))
+                .submit(new Command.SetHolder(object.blob(), object.revision(), self, run, holds))
                 .isDone();
     }
 }

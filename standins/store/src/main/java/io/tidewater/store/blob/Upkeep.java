@@ -5,6 +5,7 @@ import io.tidewater.store.namespace.BlobId;
 import io.tidewater.store.namespace.NamespaceClient;
 import io.tidewater.store.namespace.Placement;
 import io.tidewater.store.namespace.Query;
+import io.tidewater.store.namespace.Run;
 import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +44,15 @@ public final class Upkeep {
     private final String self;
     private final Disk disk;
     private final NamespaceClient namespace;
-    private final Repair repair;
+    private final Tenure tenure;
+    private final Function<Run, Repair> repairAs;
     private final Executor threads;
     private final Duration scrubInterval;
     private final LongAdder repairs = new LongAdder();
     private volatile boolean audited;
+    /** The run that the audit is for. */
+    private volatile @Nullable Run run;
+
     private volatile @Nullable String unmended;
     private volatile long unmendedAt;
     private boolean holdsAllListed;
@@ -59,24 +65,25 @@ public final class Upkeep {
     private int holdings;
 
     public Upkeep(
-            String self,
+            Tenure tenure,
             Disk disk,
             Copies copies,
             Peers peers,
             NamespaceClient namespace,
             Executor threads,
             Duration scrubInterval) {
-        this.self = self;
+        this.self = tenure.name();
+        this.tenure = tenure;
         this.disk = disk;
         this.namespace = namespace;
-        this.repair = new Repair(self, disk, copies, peers, namespace);
+        this.repairAs = run -> new Repair(self, run, disk, copies, peers, namespace);
         this.threads = threads;
         this.scrubInterval = scrubInterval;
     }
 
-    /** Whether this node has compared its disk with the namespace since it started. */
+    /** Whether this node has compared its disk with the namespace since it last joined. */
     public boolean hasAudited() {
-        return audited;
+        return tenure.run().stream().allMatch(current -> current.equals(run)) && audited;
     }
 
     /** A damaged copy is tried again at every step, so one that was not mentioned lately has been mended. */
@@ -91,6 +98,16 @@ public final class Upkeep {
     }
 
     public void step() throws IOException {
+        Run current = tenure.run().orElse(null);
+        if (current == null) {
+            return;
+        }
+        if (!current.equals(run)) {
+            audited = false;
+            holdsAllListed = false;
+            shardsAudited = 0;
+            run = current;
+        }
         if (!audited) {
             audit();
         }
@@ -204,7 +221,7 @@ public final class Upkeep {
 
     private void reconcile(Placement placement) {
         try {
-            repair.reconcile(placement);
+            repairAs.apply(Objects.requireNonNull(run)).reconcile(placement);
             repairs.increment();
         } catch (IOException e) {
             StoredObject object = placement.object();

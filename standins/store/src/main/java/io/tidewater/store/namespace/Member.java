@@ -1,7 +1,18 @@
 package io.tidewater.store.namespace;
 
-/** A node that stores bytes, and the port on which other nodes reach them. */
-public record Member(String name, String host, int port, State state) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node that stores bytes, and the port on which other nodes reach them.
+ *
+ * @param run null only in what 0.3.0 and earlier stored
+ */
+public record Member(
+        String name,
+        String host,
+        int port,
+        State state,
+        @Nullable Run run) {
     public enum State {
         ACTIVE,
         /** Silent for so long that its copies are being made again elsewhere. It becomes active on its return. */
@@ -11,6 +22,6 @@ public record Member(String name, String host, int port, State state) {
     }
 
     Member in(State next) {
-        return new Member(name, host, port, next);
+        return new Member(name, host, port, next, run);
     }
 }

@@ -2,14 +2,23 @@ package io.tidewater.store.namespace;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes, and the generation that new uploads belong to. */
 public record Membership(long generation, List<Member> members) {
     public static final int COPIES = 3;
+    /** An upload is acknowledged with so many, unless the store has fewer nodes. */
+    public static final int REQUIRED_COPIES = 2;
 
     public Optional<Member> member(String name) {
         return members.stream().filter(member -> member.name().equals(name)).findAny();
+    }
+
+    /** Whether the name is still this run's. */
+    public boolean isRunOf(String name, @Nullable Run run) {
+        return Objects.equals(run, member(name).map(Member::run).orElse(null));
     }
 
     /**

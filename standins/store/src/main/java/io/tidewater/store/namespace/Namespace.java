@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  *
  * <p>An upload is <i>open</i> until a {@link Command.Put} settles it or its generation closes. Only open uploads can
  * get a name, so bytes that are neither open nor named are dead for good, however late a request arrives.
+ *
+ * <p>A copy is listed only for the {@link Run} that has its node's name. Each run compares its disk with the listings after
+ * it has joined, so no listing that stands for another process's disk outlasts that.
  */
 final class Namespace {
     static final int OPEN_GENERATIONS = 5;
@@ -57,11 +61,11 @@ final class Namespace {
 
     Outcome apply(Command command) {
         return switch (command) {
-            case Command.Put(StoredObject object, boolean ifAbsent) -> put(object, ifAbsent);
+            case Command.Put(StoredObject object, boolean ifAbsent, var runs) ->
+                put(object, ifAbsent, Objects.requireNonNullElse(runs, Map.of()));
             case Command.Delete(String key, BlobId blob) -> delete(key, blob);
             case Command.SetHolder change -> Outcome.of(setHolder(change));
-            case Command.Join(String node, String host, int port) ->
-                setMember(new Member(node, host, port, is(node, State.DRAINING) ? State.DRAINING : State.ACTIVE));
+            case Command.Join join -> join(join);
             case Command.MarkAbsent(String node) ->
                 is(node, State.ACTIVE) ? setState(node, State.ABSENT) : Outcome.of(false);
             case Command.Drain(String node) -> canSpare(node) ? setState(node, State.DRAINING) : Outcome.of(false);
@@ -85,13 +89,20 @@ final class Namespace {
         };
     }
 
-    private Outcome put(StoredObject object, boolean ifAbsent) {
+    private Outcome put(StoredObject object, boolean ifAbsent, Map<String, Run> runs) {
         Boolean earlier = settled.get(object.blob());
         if (earlier != null) {
             return Outcome.of(earlier);
         }
         if (isClosed(object.blob())) {
             return new Outcome(Verdict.VOID, null);
+        }
+        List<String> holders = object.holders().stream()
+                .filter(node -> membership.isRunOf(node, runs.get(node)))
+                .toList();
+        if (holders.size()
+                < Math.min(Membership.REQUIRED_COPIES, object.holders().size())) {
+            return new Outcome(Verdict.UNDERCOPIED, null);
         }
         StoredObject old = keys.get(object.key());
         boolean allowed = old == null || !ifAbsent;
@@ -102,7 +113,7 @@ final class Namespace {
         if (old != null) {
             copies.remove(old);
         }
-        add(object);
+        add(holders.equals(object.holders()) ? object : object.heldBy(holders));
         return new Outcome(Verdict.DONE, old);
     }
 
@@ -118,7 +129,9 @@ final class Namespace {
 
     private boolean setHolder(Command.SetHolder change) {
         Placement placement = copies.get(change.blob());
-        if (placement == null || placement.object().revision() != change.revision()) {
+        if (placement == null
+                || placement.object().revision() != change.revision()
+                || !membership.isRunOf(change.node(), change.run())) {
             return false;
         }
         setHolder(placement.object(), change.node(), change.holds());
@@ -134,6 +147,17 @@ final class Namespace {
     private void add(StoredObject object) {
         keys.put(object);
         copies.add(object);
+    }
+
+    private Outcome join(Command.Join join) {
+        String node = join.node();
+        Run run = join.run();
+        long latest = membership.member(node).map(Member::run).map(Run::number).orElse(0L);
+        if (!membership.isRunOf(node, run) && (run == null || run.number() <= latest)) {
+            return Outcome.of(false);
+        }
+        State state = is(node, State.DRAINING) ? State.DRAINING : State.ACTIVE;
+        return setMember(new Member(node, join.host(), join.port(), state, run));
     }
 
     private boolean is(String node, State state) {

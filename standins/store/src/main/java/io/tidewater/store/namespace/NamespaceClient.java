@@ -48,8 +48,8 @@ public final class NamespaceClient implements AutoCloseable {
         return ask(request, Query.Listing.class);
     }
 
-    public Membership heartbeat(String node) throws IOException {
-        return ask(new Query.Heartbeat(node), Membership.class);
+    public Membership heartbeat(String node, @Nullable Run run) throws IOException {
+        return ask(new Query.Heartbeat(node, run), Membership.class);
     }
 
     public Query.Swamped reportUploads(String node, int count) throws IOException {

@@ -84,7 +84,8 @@ public final class NamespaceMachine implements StateMachine {
         Query query = Codec.decode(request, Query.class);
         Object answer;
         synchronized (this) {
-            if (query instanceof Query.Heartbeat(String node)) {
+            if (query instanceof Query.Heartbeat(String node, var run)
+                    && namespace.membership().isRunOf(node, run)) {
                 heardAt.put(node, System.nanoTime());
             }
             answer = namespace.answer(query);

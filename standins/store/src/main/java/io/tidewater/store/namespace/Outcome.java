@@ -12,6 +12,8 @@ public record Outcome(Verdict verdict, @Nullable StoredObject removed) {
         DONE,
         /** Its condition did not hold. */
         REFUSED,
+        /** Too few of the upload's copies count, because their nodes have been restarted or replaced since. */
+        UNDERCOPIED,
         /** The upload is too old to commit, and too old to tell whether an earlier attempt did. */
         VOID
     }

@@ -24,8 +24,8 @@ public sealed interface Query {
             List<String> commonPrefixes,
             @Nullable String last) {}
 
-    /** Tells the leader that the node is up. Answered with the {@link Membership}. */
-    record Heartbeat(String node) implements Query {}
+    /** Tells the leader that the node is up, if this run has its name. Answered with the {@link Membership}. */
+    record Heartbeat(String node, @Nullable Run run) implements Query {}
 
     /** Tells the leader how many uploads a node is receiving. */
     record Uploads(String node, int count) implements Query {}

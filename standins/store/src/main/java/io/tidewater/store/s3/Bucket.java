@@ -11,6 +11,7 @@ import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.NamespaceClient;
 import io.tidewater.store.namespace.Outcome;
 import io.tidewater.store.namespace.Query;
+import io.tidewater.store.namespace.Run;
 import io.tidewater.store.namespace.StoredObject;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +34,9 @@ public record Bucket(
         Peers peers,
         Map<String, String> addresses,
         Environment environment) {
+    /** @param runs for each holder, the run that synced its copy */
+    record Upload(StoredObject object, Map<String, Run> runs) {}
+
     Optional<StoredObject> find(String key, Duration slack) throws IOException {
         return namespace.lookup(key, slack);
     }
@@ -53,21 +57,25 @@ public record Bucket(
     }
 
     /** Syncs the bytes on enough nodes. Nobody sees them before {@link #publish}. */
-    StoredObject upload(String key, long size, ByteSource bytes, Supplier<String> md5, Progress progress)
-            throws IOException {
+    Upload upload(String key, long size, ByteSource bytes, Supplier<String> md5, Progress progress) throws IOException {
         var blob = new BlobId(environment.newId(), peers.membership().generation());
-        List<String> holders = copies.write(blob, size, bytes, progress);
-        return new StoredObject(key, blob, size, md5.get(), environment.now().toEpochMilli(), holders, 0);
+        Map<String, Run> runs = copies.write(blob, size, bytes, progress);
+        long now = environment.now().toEpochMilli();
+        return new Upload(new StoredObject(key, blob, size, md5.get(), now, List.copyOf(runs.keySet()), 0), runs);
     }
 
     /** Returns false if the key had to be absent and was not. */
-    boolean publish(StoredObject upload, boolean ifAbsent) throws IOException {
-        Outcome outcome = submit(new Command.Put(upload, ifAbsent));
+    boolean publish(Upload upload, boolean ifAbsent) throws IOException {
+        Outcome outcome = submit(new Command.Put(upload.object(), ifAbsent, upload.runs()));
         return switch (outcome.verdict()) {
             case DONE -> true;
             case REFUSED -> {
-                copies.discard(upload);
+                copies.discard(upload.object());
                 yield false;
+            }
+            case UNDERCOPIED -> {
+                copies.discard(upload.object());
+                throw new IOException("A node that took a copy has been restarted or replaced since");
             }
             case VOID -> throw new IOException("The upload took several minutes and has expired");
         };

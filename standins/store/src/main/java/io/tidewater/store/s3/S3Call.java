@@ -167,7 +167,7 @@ final class S3Call {
         }
         var progress = new Progress(http, response);
         var payload = new Payload(request, signed, progress.of(HttpBytes.source(http)));
-        StoredObject upload = bucket.upload(
+        Bucket.Upload upload = bucket.upload(
                 request.key(),
                 payload.size(),
                 sink -> payload.sendTo(piece -> {
@@ -183,7 +183,7 @@ final class S3Call {
         if (!bucket.publish(upload, !condition.isEmpty())) {
             throw Code.PreconditionFailed.because("The key exists.");
         }
-        response.getHeaders().put(HttpHeader.ETAG, etag(upload));
+        response.getHeaders().put(HttpHeader.ETAG, etag(upload.object()));
     }
 
     static void send(Response response, Xml document) throws IOException {
