@@ -3,6 +3,7 @@ package io.tidewater.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.metalog.ChangeColumns;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Replays what capture published, one change at a time, to compare it with the source. */
@@ -53,10 +55,16 @@ final class Captured {
         Map<String, RowDigest> digests = new TreeMap<>();
         tables.forEach((id, table) ->
                 digests.put(table.name(), replay(source, table, steps.getOrDefault(id, List.of()))));
+        NodeSpec leader = source.awaitLeader();
         try (Sql sql = source.connect();
                 SourceSnapshot snapshot = SourceSnapshot.take(sql.connection())) {
             assertThat(position).isEqualTo(snapshot.position());
             assertThat(digests).isEqualTo(snapshot.digests());
+        } catch (SQLException e) {
+            if (source.leader().equals(Optional.of(leader))) {
+                throw e;
+            }
+            assertEqualsSource(source); // The lead has moved, which ends a session.
         }
     }
 

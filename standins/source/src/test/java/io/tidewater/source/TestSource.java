@@ -37,8 +37,10 @@ final class TestSource implements AutoCloseable {
 
     TestSource(Path directory, int nodes, Map<String, String> settings, BaseRows baseRows) {
         this.baseRows = baseRows;
+        // A session ends when the lead moves, so a busy machine must not move it. A stopped leader is replaced at once.
         config = ClusterConfig.generate(TestNodes.onLoopback(Role.SOURCE, nodes, directory), settings)
-                .withSettings(Map.of("capture.interval", "30ms"));
+                .withSettings(
+                        Map.of("capture.interval", "30ms", "cluster.election_timeout", nodes > 1 ? "2s" : "500ms"));
         nodes().forEach(this::start);
         awaitLeader();
     }
