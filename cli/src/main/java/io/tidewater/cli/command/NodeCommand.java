@@ -35,7 +35,7 @@ public final class NodeCommand implements Callable<Integer> {
     boolean printJavaOptions;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() {
         ClusterConfig config = ConfigFile.read(file);
         NodeSpec node = config.node(name);
         if (printJavaOptions) {

@@ -8,6 +8,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Processes;
+import io.tidewater.base.Threads;
 import io.tidewater.objects.S3ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class NodeHost {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHost.class);
     private static final NodeReport STARTING = new NodeReport(false, false, List.of());
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
+    private static final int FAILED = 1;
 
     private final S3ObjectStore store;
     private volatile @Nullable Node node;
@@ -47,26 +49,41 @@ public final class NodeHost {
                         .sum());
     }
 
-    public static void run(NodeContext context) throws InterruptedException {
+    public static void run(NodeContext context) {
+        Threads.onFatalFailure(NodeHost::die);
         var host = new NodeHost(context);
         // Micrometer wants its registries before the first figure.
         var admin = new AdminServer(context, host::report, new TableSizes(context.config()));
         host.register(context.metrics());
         admin.listen(context);
         NodeFolder.claim(context.self());
-        Thread.setDefaultUncaughtExceptionHandler(
-                (thread, failure) -> LOG.error("Thread {} failed.", thread.getName(), failure));
         Node node = Roles.start(context, host.store);
         host.node = node;
         Processes.unlinkUnpackedLibraries();
         LOG.info("{} started on {}.", context.self().name(), context.self().address());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             LOG.info("{} is stopping.", context.self().name());
+            Threads.onFatalFailure((thread, failure) ->
+                    LOG.warn("Thread {} failed while the node stopped.", thread.getName(), failure));
             // Stopping without closing is as safe as a crash, so a slow close is not waited for.
             Environment.SYSTEM.await(CompletableFuture.runAsync(node::close, Environment.SYSTEM.io()), CLOSE_PATIENCE);
             Runtime.getRuntime().halt(0);
         }));
-        host.logChanges();
+        try {
+            host.logChanges();
+        } catch (InterruptedException | RuntimeException | Error e) {
+            Thread main = Thread.currentThread();
+            main.getUncaughtExceptionHandler().uncaughtException(main, e);
+        }
+    }
+
+    /** It halts, which is as safe as a crash. Closing could wait for the dead thread, and would exit with 0. */
+    private static void die(Thread thread, Throwable failure) {
+        try {
+            LOG.error("Thread {} failed, so this node ends.", thread.getName(), failure);
+        } finally {
+            Runtime.getRuntime().halt(FAILED);
+        }
     }
 
     /** Puts each stall's cause, and each change of leader, in the log once. */

@@ -49,7 +49,8 @@ public interface Environment {
 
     /**
      * Calls {@code request}, calls it again alongside if no answer has come after {@code patience}, and returns the
-     * first success. It must be safe to repeat.
+     * first success. It must be safe to repeat. No call that hangs holds this for good: while all are silent more follow,
+     * ever more seldom, and once one has failed the others get only a while.
      */
     <T> T hedged(Duration patience, Supplier<T> request);
 

@@ -1,6 +1,7 @@
 package io.tidewater.base;
 
 import com.google.common.base.Throwables;
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
@@ -21,6 +22,10 @@ import java.util.random.RandomGenerator;
 
 final class SystemEnvironment implements Environment {
     private static final int MAX_STRETCH = 8;
+    /** Each wait for hedged requests is so many times as long as the one before, so that a slow service gets few of them. */
+    private static final int GROWTH = 16;
+
+    private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
     /** How long the last two hedged requests took, each as a multiple of its caller's patience. */
     private record Lateness(double last, double beforeLast) {
@@ -44,8 +49,18 @@ final class SystemEnvironment implements Environment {
     }
 
     SystemEnvironment(Executor io, Executor cpu) {
-        this.io = io;
-        this.cpu = cpu;
+        this.io = forTasks(io);
+        this.cpu = forTasks(cpu);
+    }
+
+    private static Executor forTasks(Executor threads) {
+        return task -> threads.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                Threads.taskFailed(Thread.currentThread(), e);
+            }
+        });
     }
 
     @Override
@@ -105,14 +120,16 @@ final class SystemEnvironment implements Environment {
         long start = nanoTime();
         attempts.submit(request::get);
         try {
-            Future<T> first =
-                    attempts.poll((long) (lateness.stretch() * (double) patience.toNanos()), TimeUnit.NANOSECONDS);
-            if (first == null) {
+            long wait = Math.max(SHORTEST_WAIT_NANOS, (long) (lateness.stretch() * (double) patience.toNanos()));
+            int others = 0;
+            Future<T> first;
+            while ((first = attempts.poll(wait, TimeUnit.NANOSECONDS)) == null) {
                 attempts.submit(request::get);
-                first = attempts.take();
-                if (first.state() != Future.State.SUCCESS) {
-                    first = attempts.take();
-                }
+                others++;
+                wait = LongMath.saturatedMultiply(wait, GROWTH);
+            }
+            for (; others > 0 && first.state() != Future.State.SUCCESS; others--) {
+                first = Objects.requireNonNullElse(attempts.poll(wait, TimeUnit.NANOSECONDS), first);
             }
             lateness = new Lateness((double) (nanoTime() - start) / (double) patience.toNanos(), lateness.last());
             return first.get();

@@ -14,7 +14,6 @@ import io.tidewater.table.state.AppliedReader;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -76,9 +75,7 @@ public final class CaptureWorker implements Node {
 
     @Override
     public NodeReport report() {
-        return reader.isAlive() || closed
-                ? capture.report()
-                : new NodeReport(false, false, List.of("Capture has died. See this node's log, and restart it."));
+        return capture.report();
     }
 
     /** See {@link Capture#published}. */
@@ -102,8 +99,10 @@ public final class CaptureWorker implements Node {
             while (!closed) {
                 meter(capture::step);
             }
-        } catch (CancellationException _) {
-            // Closed while waiting.
+        } catch (CancellationException e) {
+            if (!closed) {
+                throw e;
+            }
         } finally {
             capture.stop();
         }

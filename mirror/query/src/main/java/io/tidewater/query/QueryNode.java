@@ -7,6 +7,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
+import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
@@ -32,7 +33,6 @@ import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -48,8 +48,7 @@ public final class QueryNode implements Node {
     private final QueryBackend backend;
     private final PgServer server;
     private final WarmUp warmUp;
-    private final ScheduledExecutorService userWatch = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("users").daemon().factory());
+    private final ScheduledExecutorService userWatch = Threads.scheduler("users", 1);
 
     public static QueryNode start(NodeContext context, ObjectStore store) {
         return new QueryNode(context, store);

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import io.tidewater.base.Threads;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -9,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the calls that never wait on the network's own thread, because waking another costs more than they do. */
 final class CallThreads implements ServerCallExecutorSupplier {
-    private static final Executor WAITING = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
+    private static final Executor WAITING = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .daemon()
+            .name("raft-call-", 0)
+            .uncaughtExceptionHandler(Threads::taskFailed)
+            .factory());
 
     private final String status;
     private final String query;

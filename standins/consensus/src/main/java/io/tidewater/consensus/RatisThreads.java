@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.Daemon;
 
 /** The threads of one Ratis server. Ratis goes on without one that has died, so here that fails the run. */
 final class RatisThreads extends ThreadGroup {
@@ -20,11 +21,12 @@ final class RatisThreads extends ThreadGroup {
         this.onFailure = onFailure;
     }
 
-    /** An {@link Error} is the whole process's concern. */
+    /** An {@link Error} is the whole process's concern, and so is a thread of ours that one of Ratis's happened to start. */
     @Override
     public void uncaughtException(Thread thread, Throwable failure) {
-        onFailure.accept(failure);
-        if (failure instanceof Error) {
+        if (thread instanceof Daemon && !(failure instanceof Error)) {
+            onFailure.accept(failure);
+        } else {
             super.uncaughtException(thread, failure);
         }
     }

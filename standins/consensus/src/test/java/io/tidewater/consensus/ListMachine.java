@@ -27,6 +27,7 @@ final class ListMachine implements StateMachine {
     volatile boolean hasRoom = true;
     volatile boolean survivesLossOfLog = true;
     volatile Runnable beforeApply = () -> {};
+    volatile Runnable beforeRestore = () -> {};
     volatile Runnable beforeQuery = () -> {};
 
     synchronized List<String> words() {
@@ -44,6 +45,7 @@ final class ListMachine implements StateMachine {
 
     @Override
     public synchronized long restore(Path snapshot) throws IOException {
+        beforeRestore.run();
         Saved saved = new Saved(0, List.of());
         if (snapshot != null) {
             try {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,18 +37,18 @@ class RecoveryTest {
             group.startAll();
             group.write(1);
             group.stop(0);
-            // Ratis cannot write the draft of its term and vote, as on a full disk.
+            // For one run Ratis cannot write the draft of its term and vote, as on a full disk.
             Path draft = Segment.directory(group.config(0, false)).resolve("raft-meta.tmp");
-            Path obstacle = Files.createDirectories(draft.resolve("obstacle"));
+            var runs = new AtomicInteger();
+            group.beforeRestore = () -> {
+                if (runs.incrementAndGet() == 1) {
+                    assertThat(draft.toFile().mkdir()).isTrue();
+                }
+            };
 
             group.start(0);
-            until(
-                    "it reports the failure",
-                    () -> group.replicas[0].status().problems().stream()
-                            .anyMatch(problem -> problem.contains("election failed")));
-            Files.delete(obstacle);
-            Files.deleteIfExists(draft);
 
+            until("it has started again", () -> runs.get() > 1);
             group.write(1);
             group.awaitAgreement();
         }

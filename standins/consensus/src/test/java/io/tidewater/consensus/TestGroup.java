@@ -32,6 +32,7 @@ final class TestGroup implements AutoCloseable {
     long hold = Long.MAX_VALUE;
     boolean survivesLossOfLog = true;
     Runnable beforeApply = () -> {};
+    Runnable beforeRestore = () -> {};
     private final long snapshotEveryBytes;
     private int written;
 
@@ -89,6 +90,7 @@ final class TestGroup implements AutoCloseable {
         machines[member].hold = hold;
         machines[member].survivesLossOfLog = survivesLossOfLog;
         machines[member].beforeApply = beforeApply;
+        machines[member].beforeRestore = beforeRestore;
         replicas[member] = Replica.start(config(member, acceptDataLoss), machines[member]);
     }
 

@@ -9,6 +9,7 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
+import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
 import io.tidewater.base.UserError;
 import io.tidewater.consensus.GroupConfig;
@@ -37,7 +38,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -63,8 +63,7 @@ public final class SourceNode implements Node {
     private final SourceMachine machine;
     private final Understudy understudy;
     private final Deputy deputy;
-    private final ScheduledExecutorService monitor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("source-monitor").factory());
+    private final ScheduledExecutorService monitor = Threads.scheduler("source-monitor", 1);
     private volatile io.tidewater.consensus.@Nullable Replica member;
     private volatile @Nullable PgServer server;
     private volatile @Nullable LeaderDuties term;

@@ -66,6 +66,17 @@ final class Connection {
         }
     }
 
+    /** Instead of {@link #run}. It reads nothing, and what it writes fits the socket's buffer, so it never waits. */
+    void refuse(String reason) {
+        try (socket) {
+            var out = new MessageWriter(socket.getOutputStream());
+            out.error("FATAL", new PgException(SqlState.TOO_MANY_CONNECTIONS, reason));
+            out.flush();
+        } catch (IOException e) {
+            LOG.debug("Connection {} ended: {}", processId, e.toString());
+        }
+    }
+
     /** With {@code sslnegotiation=direct} a client opens with the handshake. No message's length starts with that byte. */
     private void acceptDirectTls(PushbackInputStream plain, MessageReader in, MessageWriter out) throws IOException {
         int first = plain.read();

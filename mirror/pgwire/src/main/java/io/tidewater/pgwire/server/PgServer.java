@@ -120,14 +120,23 @@ public final class PgServer implements AutoCloseable {
     private void serve(int processId, Connection connection) {
         connections.put(processId, connection);
         watched.add(connection);
-        threads.execute(() -> {
-            try {
-                connection.run();
-            } finally {
-                connections.remove(processId);
-                watched.remove(connection);
-            }
-        });
+        Runnable forget = () -> {
+            connections.remove(processId);
+            watched.remove(connection);
+        };
+        try {
+            threads.execute(() -> {
+                try {
+                    connection.run();
+                } finally {
+                    forget.run();
+                }
+            });
+        } catch (OutOfMemoryError e) {
+            LOG.warn("Refused a SQL connection: {}", e.getMessage());
+            forget.run();
+            connection.refuse("the server cannot start a thread for another connection");
+        }
     }
 
     private void watchDeadlines() {

@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,8 @@ import io.tidewater.testkit.Programs;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -27,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -55,6 +59,28 @@ class PgServerTest {
     void aWrongPasswordAndAnUnknownUserFailAlike() {
         assertFails("28P01", () -> DriverManager.getConnection(url(""), "ann", "guess"));
         assertFails("28P01", () -> DriverManager.getConnection(url(""), "bob", ScratchBackend.PASSWORD));
+    }
+
+    @Test
+    void refusesAConnectionThatGetsNoThreadAndServesTheNext() throws Exception {
+        var threadsLeft = new AtomicBoolean();
+        server.close();
+        server = PgServer.start(
+                ServerOptions.on("127.0.0.1", 0).withThreads(task -> {
+                    if (!threadsLeft.getAndSet(true)) {
+                        throw new OutOfMemoryError("unable to create native thread");
+                    }
+                    return new Thread(task);
+                }),
+                backend);
+
+        try (var refused = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            refused.setSoTimeout(30_000);
+            assertThat(refused.getInputStream().readAllBytes()).asString(UTF_8).contains("53300");
+        }
+        try (Connection served = connect("")) {
+            assertThat(served.isClosed()).isFalse();
+        }
     }
 
     @Test

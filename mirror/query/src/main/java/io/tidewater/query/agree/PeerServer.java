@@ -1,6 +1,7 @@
 package io.tidewater.query.agree;
 
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Threads;
 import io.tidewater.base.UserError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,7 +80,11 @@ final class PeerServer implements AutoCloseable {
             socket.setSoTimeout(HANDSHAKE_MILLIS);
             secured.startHandshake();
             socket.setSoTimeout(0);
-            Thread.ofPlatform().name("answer-peer").daemon().start(() -> converse(socket, stream, answer, links));
+            Thread.ofPlatform()
+                    .name("answer-peer")
+                    .uncaughtExceptionHandler(Threads::taskFailed)
+                    .daemon()
+                    .start(() -> converse(socket, stream, answer, links));
         } catch (IOException e) {
             LOG.debug("Refused a caller from {}", socket.getRemoteSocketAddress(), e);
             drop(socket);

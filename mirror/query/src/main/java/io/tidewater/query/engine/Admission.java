@@ -1,5 +1,6 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.base.Threads;
 import io.tidewater.query.duckdb.DuckException;
 import io.tidewater.query.engine.RunningQuery.Stage;
 import io.tidewater.query.engine.RunningQuery.Trial;
@@ -8,7 +9,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -32,8 +32,7 @@ final class Admission implements AutoCloseable {
     private final Gate longGate;
     private final Gate streamGate;
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService watchdog = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("query-watchdog-", 0).daemon().factory());
+    private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
 
     @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
     Admission(EngineLimits limits, MemoryGuard memory) {

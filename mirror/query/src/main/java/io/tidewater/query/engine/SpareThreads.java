@@ -2,6 +2,7 @@ package io.tidewater.query.engine;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Threads;
 import io.tidewater.query.duckdb.Shift;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
@@ -42,8 +42,7 @@ final class SpareThreads implements AutoCloseable {
             .factory();
 
     private final List<Worker> workers;
-    private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("spare-watchdog").daemon().factory());
+    private final ScheduledExecutorService watchdog = Threads.scheduler("spare-watchdog", 1);
     private volatile boolean closed;
     private volatile double quickRate;
     private long lastQuickAnswers;

@@ -3,6 +3,7 @@ package io.tidewater.query.engine;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Threads;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
@@ -33,8 +34,11 @@ final class WorkerProcess implements AutoCloseable {
     /** Counted in the node's own ticks, so that pausing the whole machine costs no worker its life. */
     private static final int SILENT_SECONDS = 60;
 
-    private static final ThreadFactory FEEDERS =
-            Thread.ofPlatform().name("worker-feed-", 0).daemon().factory();
+    private static final ThreadFactory FEEDERS = Thread.ofPlatform()
+            .name("worker-feed-", 0)
+            .uncaughtExceptionHandler(Threads::taskFailed)
+            .daemon()
+            .factory();
 
     private final EngineLimits limits;
     private final LongSupplier quickAnswers;

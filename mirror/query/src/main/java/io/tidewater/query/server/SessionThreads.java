@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.base.Threads;
 import io.tidewater.query.duckdb.CLibrary;
 import io.tidewater.query.engine.QueryEngine;
 import java.util.concurrent.ThreadFactory;
@@ -16,6 +17,7 @@ final class SessionThreads implements ThreadFactory {
 
     private final ThreadFactory threads = Thread.ofPlatform()
             .name("session-", 0)
+            .uncaughtExceptionHandler(Threads::taskFailed)
             .daemon()
             .stackSize(QueryEngine.STACK_BYTES)
             .factory();

@@ -5,6 +5,7 @@ import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
+import io.tidewater.base.Threads;
 import io.tidewater.query.engine.EngineLimits;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
@@ -35,8 +36,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class SpreadScans {
     private static final Logger LOG = LoggerFactory.getLogger(SpreadScans.class);
-    private static final ThreadFactory THREADS =
-            Thread.ofPlatform().name("share-", 0).daemon().factory();
+    private static final ThreadFactory THREADS = Thread.ofPlatform()
+            .name("share-", 0)
+            .uncaughtExceptionHandler(Threads::taskFailed)
+            .daemon()
+            .factory();
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
     private static final int SHARES_PER_THREAD = 4;
 
