@@ -1,5 +1,10 @@
 package io.tidewater.apply;
 
+import com.google.common.collect.Collections2;
+import io.tidewater.apply.work.MeteredStore;
+import io.tidewater.table.state.Progress;
+import io.tidewater.objects.StoreException;
+import java.util.stream.Stream;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyDisk;
@@ -40,7 +45,20 @@ public final class ApplyWorker {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
-    private final Workbench bench;
+    /** Long enough for any standby to come first. */
+private static final Duration HEAD_START = SILENCE.multipliedBy(3);
+
+private static final List<Duty> MAIN_DUTIES = List.of(Duty.COMPACT_CHANGES, Duty.APPLY);
+
+private record Problem(String text, boolean ofStore) {}
+
+/** It stands until some node has got further. */
+private record Resignation(Progress applied, Progress compacted, String reason, Pace headStart) {
+boolean stands(MirrorState state) { return state.applied().batch().isAtOrBefore(applied.batch()) && state.compacted().batch().isAtOrBefore(compacted.batch()); }
+}
+
+private final MeteredStore metered;
+private final Workbench bench;
     private final ApplyOptions options;
     private final VersionReader versions;
     private final KeyDisk keyDisk;
@@ -49,9 +67,10 @@ public final class ApplyWorker {
     private final DeleteVectors vectors;
     private final JobRunner jobs;
     private final Pace silence;
-    private final Map<Duty, String> problems = new ConcurrentSkipListMap<>();
+    private final Map<Duty, Problem> problems = new ConcurrentSkipListMap<>();
     private volatile Optional<CommitterDuties> duties = Optional.empty();
-    private volatile boolean loaded;
+    private volatile Optional<Resignation> resignation = Optional.empty();
+private volatile boolean loaded;
 
     public ApplyWorker(Environment environment, ObjectStore store, ApplyOptions options) {
         this(environment, store, options, KeyDisk.NONE);
@@ -60,11 +79,12 @@ public final class ApplyWorker {
     ApplyWorker(Environment environment, ObjectStore store, ApplyOptions options, KeyDisk keyDisk) {
         this.keyDisk = keyDisk;
         this.options = options;
-        bench = new Workbench(environment, store, options.limits());
+        metered = new MeteredStore(store);
+bench = new Workbench(environment, metered, options.limits());
         versions = new VersionReader(environment, store, options.mirror());
         keys = new KeyCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
-        vectors = new DeleteVectors(environment, store, options.limits().keyCacheBytes() / 4);
+        vectors = new DeleteVectors(environment, metered, options.limits().keyCacheBytes() / 4);
         jobs = new JobRunner(bench, keys, vectors);
         silence = new Pace(environment, SILENCE);
     }
@@ -75,17 +95,30 @@ public final class ApplyWorker {
         try {
             Duration pause = current.isPresent() ? current.get().step(duty, jobs) : standBy(duty);
             problems.remove(duty);
+if (duty == Duty.LEAD) { current.ifPresent(this::checkHeadway); }
             return pause;
         } catch (FencedException e) {
             LOG.info("Another node has become the committer: {}", e.getMessage());
             return Duration.ZERO;
         } catch (RuntimeException e) {
-            problems.put(duty, "Cannot %s: %s".formatted(duty.purpose(), e.getMessage()));
+            problems.put(duty, new Problem("Cannot %s: %s".formatted(duty.purpose(), e.getMessage()), e instanceof StoreException));
             throw e;
         }
     }
 
-    /** Like a duty, but nothing depends on it, so its failure is no problem of the mirror's. */
+    private void checkHeadway(CommitterDuties leader) {
+MirrorState state = leader.committer().state();
+Optional<Problem> failure = MAIN_DUTIES.stream().flatMap(duty -> Stream.ofNullable(problems.get(duty))).filter(Problem::ofStore).findFirst();
+leader.headway().beat(state, metered.transfers(), leader.isBusy(), failure.isPresent());
+if (leader.headway().shouldGiveWay()) {
+String reason = "It gave up the lead, and no node has got further since. " + failure.orElseThrow().text();
+LOG.warn("Giving up the lead. {}", failure.orElseThrow().text());
+resignation = Optional.of(new Resignation(state.applied(), state.compacted(), reason, new Pace(bench.environment(), HEAD_START).restart()));
+leader.committer().resign();
+}
+}
+
+/** Like a duty, but nothing depends on it, so its failure is no problem of the mirror's. */
     Duration stockKeys() {
         return stocker.step(state());
     }
@@ -96,7 +129,9 @@ public final class ApplyWorker {
 
     public NodeReport report() {
         Optional<CommitterDuties> current = leading();
-        List<String> causes = new ArrayList<>(problems.values());
+        List<String> causes = new ArrayList<>(Collections2.transform(problems.values(), Problem::text));
+current.flatMap(leader -> leader.headway().problem()).ifPresent(causes::add);
+resignation.filter(it -> it.stands(state())).map(Resignation::reason).ifPresent(causes::add);
         current.flatMap(leader -> leader.committer().trouble()).ifPresent(causes::add);
         return new NodeReport(loaded, current.isPresent(), causes);
     }
@@ -149,7 +184,7 @@ public final class ApplyWorker {
         }
         LogSlot known = versions.state().version();
         // Silence counts only while the store answers, and only up to the moment at which the poll began.
-        boolean silent = silence.isDue() && !problems.containsKey(Duty.LEAD);
+        boolean silent = silence.isDue() && !problems.containsKey(Duty.LEAD) && resignation.map(it -> it.headStart().isDue()).orElse(true);
         MirrorState state = versions.poll();
         if (!state.version().equals(known) || problems.containsKey(Duty.LEAD)) {
             silence.restart();

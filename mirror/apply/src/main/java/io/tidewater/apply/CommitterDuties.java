@@ -1,5 +1,6 @@
 package io.tidewater.apply;
 
+import io.tidewater.table.state.MirrorState;
 import com.google.common.collect.Comparators;
 import io.tidewater.apply.changes.ChangeCompactor;
 import io.tidewater.apply.changes.FeedCompactor;
@@ -52,7 +53,8 @@ final class CommitterDuties {
     private final OrphanSweeper sweeper;
     private final ShapeSweeper shapes;
     private final CacheSweeper caches;
-    private final Pace compactions;
+    private final Headway headway;
+private final Pace compactions;
     private final Duration cleanupPause;
 
     CommitterDuties(
@@ -63,6 +65,7 @@ final class CommitterDuties {
             KeyCache keys,
             DeleteVectors vectors) {
         this.committer = committer;
+headway = new Headway(bench.environment());
         Chain metalog = Metalog.chain(bench.store(), bench.environment(), options.mirror());
         SegmentMerger merger = new SegmentMerger(bench, keys);
         this.bench = bench;
@@ -92,7 +95,15 @@ final class CommitterDuties {
         return committer;
     }
 
-    Progress captured() {
+    Headway headway() { return headway; }
+
+/** Whether there are changes to merge or to apply. */
+boolean isBusy() {
+MirrorState state = committer.state();
+return changes.isMerging() || (!state.paused() && !state.pending().isEmpty());
+}
+
+Progress captured() {
         return changes.captured();
     }
 

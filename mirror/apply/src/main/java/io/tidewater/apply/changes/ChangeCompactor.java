@@ -1,5 +1,7 @@
 package io.tidewater.apply.changes;
 
+import com.google.common.base.Throwables;
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
@@ -61,7 +63,7 @@ public final class ChangeCompactor {
     private final SegmentMerger merger;
     private final Backlog backlog;
     private final RoundSchedule schedule;
-    private final List<Round> rounds = new ArrayList<>();
+    private final List<Round> rounds = new CopyOnWriteArrayList<>();
 
     public ChangeCompactor(
             Workbench bench, Committer committer, SegmentMerger merger, Chain metalog, Duration interval) {
@@ -78,7 +80,12 @@ public final class ChangeCompactor {
         return backlog.captured();
     }
 
-    /** Starts the rounds that are due, publishes those that are ready, and returns how long to wait before the next step. */
+    /** Whether a round has yet to be merged. Any thread may ask. */
+public boolean isMerging() {
+return rounds.stream().anyMatch(round -> round.merged().state() != Future.State.SUCCESS);
+}
+
+/** Starts the rounds that are due, publishes those that are ready, and returns how long to wait before the next step. */
     public Duration step() {
         schedule.poll();
         while (start(schedule.due())) {
@@ -147,7 +154,8 @@ public final class ChangeCompactor {
         List<Round> failed = rounds.stream()
                 .filter(round -> round.merged().isCompletedExceptionally())
                 .toList();
-        for (Round round : failed) {
+        failed.forEach(round -> Throwables.throwIfInstanceOf(round.merged().exceptionNow(), Error.class));
+for (Round round : failed) {
             round.staging().close();
             rounds.set(rounds.indexOf(round), launch(round.work(), round.failures() + 1));
         }

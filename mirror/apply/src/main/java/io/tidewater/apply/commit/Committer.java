@@ -71,7 +71,10 @@ public final class Committer {
         return leads;
     }
 
-    /** Why the entry in hand is waiting, if it is. */
+    /** Writes no further entry, so that another node takes over. */
+public void resign() { leads = false; }
+
+/** Why the entry in hand is waiting, if it is. */
     public Optional<String> trouble() {
         return writer.trouble();
     }

@@ -122,9 +122,9 @@ public final class Workbench {
                         results.get(i).complete(task.apply(items.get(i)));
                         continue;
                     }
-                } catch (RuntimeException | Error e) {
-                    failure.compareAndSet(null, e);
-                }
+                } catch (RuntimeException e) { failure.compareAndSet(null, e); } catch (Error e) {
+failure.set(e); // It must end the thread, even after a failure that would only be retried.
+}
                 results.get(i).completeExceptionally(requireNonNull(failure.get()));
             }
         };
@@ -132,7 +132,8 @@ public final class Workbench {
             helpers.execute(worker);
         }
         worker.run();
-        join(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
+        join(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).handle((_, _) -> ""));
+Optional.ofNullable(failure.get()).ifPresent(Throwables::throwIfUnchecked);
         return results.stream().map(CompletableFuture::join).toList();
     }
 }
