@@ -121,7 +121,7 @@ public final class IndexChooser {
             return;
         }
         IndexSample sample = IndexSample.take(bench, table, schema.columns().get(schema.indexOf(request.columnId())));
-        if (!sample.isSelective()) {
+        if (!sample.isSelective(bench.limits().indexedGroupBytes())) {
             return;
         }
         MirrorState state = committer.state();

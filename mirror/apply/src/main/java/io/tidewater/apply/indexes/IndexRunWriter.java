@@ -1,5 +1,9 @@
 package io.tidewater.apply.indexes;
 
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -41,11 +45,17 @@ import java.util.stream.Stream;
 
 /** Writes runs of one index, from target files or from other runs. It holds about half of a task's memory. */
 public final class IndexRunWriter {
-    /** A lookup fetches and decodes a whole page. */
+    /** What reading some files gave: their run, or else the ids of those that hold values too long for an index. */
+public record Outcome(Optional<IndexRun> run, List<Long> refused) {}
+
+/** A lookup fetches and decodes a whole page. */
     private static final int MOST_PAGE_ROWS = 8192;
 
     private static final int MOST_PAGE_BYTES = 256 << 10;
-    private static final int STEPS_PER_PAGE = 8;
+    /** A merge holds the directory of one part of each run. */
+private static final int MOST_PART_PAGES = 1024;
+
+private static final int LEAST_PAGE_ROWS = 8;
     private static final int MOST_RANGE_BYTES = 4 << 20;
     private static final int UPLOADS_AT_ONCE = 5;
 
@@ -67,32 +77,50 @@ public final class IndexRunWriter {
         held = index.heldColumns(table);
         columns = IndexPages.entryColumns(held);
         order = new KeyEncoding(columns, List.of(indexed.id()));
-        pageRows = Math.clamp(bench.limits().fileBytes() / 512, STEPS_PER_PAGE, MOST_PAGE_ROWS);
+        pageRows = Math.clamp(bench.limits().fileBytes() / 512, LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
     }
 
     /** The files are in the order of their ids. */
-    public IndexRun index(List<TargetFile> files, DeleteVectors vectors) {
-        Inputs inputs = new Inputs(bench, files.stream().map(TargetFile::file));
-        Sorter sorter = new Sorter();
-        for (int place = 0; place < files.size(); place++) {
-            TargetFile file = files.get(place);
-            ParquetReader reader = inputs.open(file.file());
-            Mask deleted = vectors.mask(file.deletes());
-            for (List<RowGroup> groups : Tiers.within(
-                    bench.limits().taskBytes() / 8,
-                    reader.index().rowGroups(),
-                    group -> group.chunks(held).stream()
-                            .mapToLong(ColumnChunk::length)
-                            .sum())) {
-                ByteSource source = fetchHeld(reader, groups);
-                for (RowGroup group : groups) {
-                    sorter.add(entries(place, source, group, deleted));
-                    letOthersRun();
-                }
-            }
-        }
-        return new IndexRun(Lists.transform(files, TargetFile::id), sorter.finish());
-    }
+    public Outcome index(List<TargetFile> files, DeleteVectors vectors) {
+Inputs inputs = new Inputs(bench, files.stream().map(TargetFile::file));
+Sorter sorter = new Sorter();
+List<Long> refused = new ArrayList<>();
+for (int place = 0; place < files.size(); place++) {
+TargetFile file = files.get(place);
+if (!readEntries(place, inputs.open(file.file()), vectors.mask(file.deletes()), refused.isEmpty() ? sorter::add : _ -> {})) {
+refused.add(file.id());
+}
+}
+return new Outcome(refused.isEmpty() ? Optional.of(new IndexRun(Lists.transform(files, TargetFile::id), sorter.finish())) : Optional.empty(), refused);
+}
+
+/** Returns false as soon as it meets values that are too long, before they take memory. */
+private boolean readEntries(int place, ParquetReader reader, Mask deleted, Consumer<RowBlock> sink) {
+long most = bench.limits().indexedGroupBytes();
+List<Column> strings = held.stream().filter(column -> !column.type().isLong()).toList();
+if (reader.index().rowGroups().stream().anyMatch(group -> storedBytes(group, strings) > most)) {
+return false;
+}
+for (List<RowGroup> groups : Tiers.within(bench.limits().taskBytes() / 8, reader.index().rowGroups(), group -> storedBytes(group, held))) {
+ByteSource source = fetchHeld(reader, groups);
+for (RowGroup group : groups) {
+if (strings.stream().mapToLong(column -> group.decodedBytes(source, column)).sum() > most) {
+return false;
+}
+RowBlock entries = entries(place, source, group, deleted);
+if (!strings.isEmpty() && Entries.anyIsTooLong(entries)) {
+return false;
+}
+sink.accept(entries);
+letOthersRun();
+}
+}
+return true;
+}
+
+private static long storedBytes(RowGroup group, List<Column> columns) {
+return group.chunks(columns).stream().mapToLong(ColumnChunk::length).sum();
+}
 
     /** Keeps the entries of these files, whose ids ascend. */
     public IndexRun merge(List<IndexRun> runs, List<Long> fileIds) {
@@ -164,20 +192,22 @@ public final class IndexRunWriter {
         List<DataFile> parts = new ArrayList<>();
         IndexPages part = new IndexPages(indexed);
         ParquetWriter page = newPage();
-        for (KeyMerge merge = new KeyMerge(order::keys, sorted); merge.hasNext(); ) {
-            RowPicks rows = requireNonNull(merge.next()).rows();
-            for (int from = 0, to; from < rows.size(); from = to) {
-                to = Math.min(rows.size(), from + Math.min(pageRows / STEPS_PER_PAGE, pageRows - page.rows()));
-                page.append(new RowPicks(
-                        rows.blocks(),
-                        Arrays.copyOfRange(rows.blockOf(), from, to),
-                        Arrays.copyOfRange(rows.rowOf(), from, to)));
-                if (page.rows() == pageRows || page.estimatedBytes() >= MOST_PAGE_BYTES) {
-                    part.add(page.finish());
-                    page = newPage();
-                    letOthersRun();
-                }
-                if (part.size() >= bench.limits().fileBytes() / 4) {
+long pageBytes = 0;
+for (KeyMerge merge = new KeyMerge(order::keys, sorted); merge.hasNext(); ) {
+RowPicks rows = requireNonNull(merge.next()).rows();
+for (int from = 0, to = 0; from < rows.size(); from = to) {
+for (int end = Math.min(rows.size(), from + pageRows - page.rows()); to < end && pageBytes < MOST_PAGE_BYTES; to++) {
+int row = rows.rowOf()[to];
+pageBytes += Entries.stringBytes(rows.blocks().get(rows.blockOf()[to]), row, row + 1);
+}
+page.append(new RowPicks(rows.blocks(), Arrays.copyOfRange(rows.blockOf(), from, to), Arrays.copyOfRange(rows.rowOf(), from, to)));
+if (page.rows() == pageRows || pageBytes >= MOST_PAGE_BYTES) {
+part.add(page.finish());
+page = newPage();
+pageBytes = 0;
+letOthersRun();
+}
+if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
                     parts.add(uploads.get(parts.size() % UPLOADS_AT_ONCE).add(part.finish()));
                     part = new IndexPages(indexed);
                 }
@@ -202,18 +232,20 @@ public final class IndexRunWriter {
         private final long capacity = bench.limits().taskBytes() / 2;
         private final List<RowBlock> unsorted = new ArrayList<>();
         private final List<Iterator<RowBlock>> pieces = new ArrayList<>();
-        private final List<Iterator<RowBlock>> spilled = new ArrayList<>();
-        private long unsortedBytes;
-        private long piecesBytes;
+        private final long pieceBytes = Math.min(MOST_PIECE_BYTES, capacity / 8);
+private final Deque<List<DataFile>> spilled = new ArrayDeque<>();
+private long unsortedBytes;
+private long piecesBytes;
 
-        void add(RowBlock entries) {
-            unsorted.add(entries);
-            unsortedBytes += entries.retainedBytes();
-            if (unsortedBytes >= Math.min(MOST_PIECE_BYTES, capacity / 8)) {
-                sortPiece();
-            }
-            if (piecesBytes >= capacity) {
-                spilled.add(read(write(pieces)));
+void add(RowBlock entries) {
+Entries.sliced(entries, entries.size(), pieceBytes).forEachRemaining(this::addSlice);
+}
+
+private void addSlice(RowBlock entries) {
+unsorted.add(entries);
+unsortedBytes += Entries.bytes(entries);
+if (unsortedBytes >= pieceBytes) { sortPiece(); }
+if (piecesBytes >= capacity) { spilled.add(write(pieces));
                 pieces.clear();
                 piecesBytes = 0;
             }
@@ -223,9 +255,18 @@ public final class IndexRunWriter {
             if (!unsorted.isEmpty()) {
                 sortPiece();
             }
-            spilled.addAll(pieces);
-            return write(spilled);
-        }
+            while (spilled.size() > PageStream.MOST_AT_ONCE) {
+spilled.add(write(readSpilled()));
+}
+pieces.addAll(readSpilled());
+return write(pieces);
+}
+
+private List<Iterator<RowBlock>> readSpilled() {
+List<Iterator<RowBlock>> streams = new ArrayList<>();
+while (!spilled.isEmpty() && streams.size() < PageStream.MOST_AT_ONCE) { streams.add(read(spilled.remove())); }
+return streams;
+}
 
         private void sortPiece() {
             RowBlock piece = RowBlock.concat(unsorted);
@@ -233,10 +274,8 @@ public final class IndexRunWriter {
             unsortedBytes = 0;
             if (piece.size() > 0) {
                 RowBlock sorted = piece.take(KeyOrder.sort(order.keys(piece)));
-                piecesBytes += sorted.retainedBytes();
-                pieces.add(IntStream.range(0, Math.ceilDiv(sorted.size(), pageRows))
-                        .mapToObj(page -> sorted.slice(page * pageRows, Math.min(sorted.size(), (page + 1) * pageRows)))
-                        .iterator());
+                piecesBytes += Entries.bytes(sorted);
+pieces.add(Entries.sliced(sorted, pageRows, MOST_PAGE_BYTES));
             }
         }
     }

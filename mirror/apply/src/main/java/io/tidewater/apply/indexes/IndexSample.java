@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** What one row group of a table's largest file says about an index that is yet to be built. */
-record IndexSample(long tableRows, RowGroup group, ColumnVector values) {
+record IndexSample(long tableRows, RowGroup group, ByteSource source, Column column) {
     /** With fewer values than one in so many rows, most row groups hold each, and a query returns much of what it reads. */
     private static final int ROWS_PER_VALUE = 16;
 
@@ -37,10 +37,16 @@ record IndexSample(long tableRows, RowGroup group, ColumnVector values) {
         ByteSource source = ByteSource.of(bench.environment(), bench.store(), file);
         List<RowGroup> groups = FileIndex.read(file, source).rowGroups();
         RowGroup group = groups.get((groups.size() - 1) / 2);
-        return new IndexSample(table.liveRows(), group, group.read(source, column));
+        return new IndexSample(table.liveRows(), group, source, column);
     }
 
-    boolean isSelective() {
+    /** False too if the values take more than so many bytes. */
+boolean isSelective(long mostBytes) {
+List<ColumnChunk> chunks = group.chunks(List.of(column));
+if (chunks.stream().anyMatch(chunk -> chunk.length() > mostBytes)) { return false; }
+ByteSource fetched = source.gathered(chunks);
+if (group.decodedBytes(fetched, column) > mostBytes) { return false; }
+ColumnVector values = group.read(fetched, column);
         long distinct = IntStream.range(0, values.size())
                 .mapToObj(values::value)
                 .filter(Objects::nonNull)

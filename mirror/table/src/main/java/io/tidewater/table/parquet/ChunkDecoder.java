@@ -28,11 +28,7 @@ final class ChunkDecoder {
         this.in = new ByteInput(name, bytes);
     }
 
-    static ColumnVector decode(ColumnChunk chunk, byte[] bytes, int rows, Column column) {
-        ChunkDecoder decoder = new ChunkDecoder(chunk, bytes, column);
-        decoder.in.check(
-                bytes.length == chunk.length() && ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(),
-                "its checksum does not match");
+    static ColumnVector decode(ColumnChunk chunk, byte[] bytes, int rows, Column column) { ChunkDecoder decoder = checked(chunk, bytes, column);
         if (chunk.stats().nullCount() == rows) {
             return ColumnVector.repeat(column.type(), null, rows);
         }
@@ -40,7 +36,25 @@ final class ChunkDecoder {
         return vector instanceof LongVector narrow && !column.type().isLong() ? widen(narrow) : vector;
     }
 
-    private ColumnVector readPages(int rows) {
+    /** The size of its pages once decompressed, from their headers alone. */
+static long pageBytes(ColumnChunk chunk, byte[] bytes, Column column) {
+ChunkDecoder decoder = checked(chunk, bytes, column);
+long total = 0;
+while (decoder.in.remaining() > 0) {
+PageHeader header = decoder.readHeader();
+decoder.in.skip(header.getCompressed_page_size());
+total += header.getUncompressed_page_size();
+}
+return total;
+}
+
+private static ChunkDecoder checked(ColumnChunk chunk, byte[] bytes, Column column) {
+ChunkDecoder decoder = new ChunkDecoder(chunk, bytes, column);
+decoder.in.check(bytes.length == chunk.length() && ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(), "its checksum does not match");
+return decoder;
+}
+
+private ColumnVector readPages(int rows) {
         PageHeader header = readHeader();
         ColumnVector dictionary = null;
         if (header.isSetDictionary_page_header()) {
