@@ -1,5 +1,8 @@
 package io.tidewater.catalog;
 
+import io.tidewater.objects.ReadSigner;
+import java.io.ByteArrayInputStream;
+import io.tidewater.objects.ObjectStore;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -20,8 +23,7 @@ import org.slf4j.LoggerFactory;
 /** The read-only Iceberg REST catalog, and the files that it names, on one port of a query node. */
 public final class CatalogServer {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
-    /** Each holds a piece of a file in memory. */
-    private static final int MAX_REQUESTS = 32;
+    private static final int MAX_BODY_BYTES = 64 << 10;
 
     private interface Refuser {
         void refuse(HttpExchange exchange, Refusal refusal) throws IOException;
@@ -35,12 +37,17 @@ public final class CatalogServer {
      */
     public static void start(
             HttpServer server, NodeContext context, S3ObjectStore store, Supplier<MirrorState> applied) {
+var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(Runtime.getRuntime().maxMemory() / 8));
+start(server, context, store, store.readSigner(), applied, visits);
+}
+
+static void start(HttpServer server, NodeContext context, ObjectStore store, ReadSigner signer, Supplier<MirrorState> applied, Visits visits) {
         var versions = new Versions(context, store, applied);
         var readers = new Readers(context.config(), new AccessStore(store, context.environment()));
         var connections = new Connections(context, readers, versions);
         var rest = new RestApi(readers, versions, connections);
         var files = new FileGateway(context, store, versions, connections);
-        var signing = new RemoteSigning(files, store, store.readSigner());
+        var signing = new RemoteSigning(files, store, signer);
         server.createContext(
                 "/",
                 exchange -> serve(
@@ -49,8 +56,7 @@ public final class CatalogServer {
                         RestApi::refuse));
         server.createContext(
                 "/" + Versions.BUCKET, exchange -> serve(exchange, readOnly(files::handle), FileGateway::refuse));
-        server.setExecutor(Executors.newFixedThreadPool(
-                MAX_REQUESTS, Thread.ofPlatform().name("catalog-", 0).daemon().factory()));
+        server.setExecutor(visits);
         server.start();
     }
 
@@ -65,9 +71,10 @@ public final class CatalogServer {
 
     static void send(HttpExchange exchange, int status, String contentType, byte[] body) throws IOException {
         exchange.getResponseHeaders().set("Content-Type", contentType);
-        exchange.sendResponseHeaders(status, isHead(exchange) ? -1 : body.length);
+        Visits.current().awaitClient();
+exchange.sendResponseHeaders(status, isHead(exchange) ? -1 : body.length);
         if (!isHead(exchange)) {
-            exchange.getResponseBody().write(body);
+            Visits.current().reply(exchange.getResponseBody(), body);
         }
     }
 
@@ -85,7 +92,9 @@ public final class CatalogServer {
 
     private static void serve(HttpExchange exchange, HttpHandler handler, Refuser refuser) throws IOException {
         try (exchange) {
-            try {
+exchange.setStreams(new ByteArrayInputStream(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES)), null);
+Visits.current().work();
+try {
                 handler.handle(exchange);
             } catch (Refusal refusal) {
                 refuser.refuse(exchange, refusal);

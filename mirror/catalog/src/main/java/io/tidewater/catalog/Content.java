@@ -1,5 +1,6 @@
 package io.tidewater.catalog;
 
+import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.base.Environment;
@@ -19,7 +20,10 @@ sealed interface Content {
 
     byte[] read(Environment environment, ObjectStore store, int offset, int count);
 
-    /** Metadata and deletion vectors, which exist only here. */
+    /** Where the bucket has the file, if a client may read it as it is there. */
+default Optional<Extent> inBucket(Environment environment, ObjectStore store) { return Optional.empty(); }
+
+/** Metadata and deletion vectors, which exist only here. */
     record Derived(byte[] bytes) implements Content {
         @Override
         public int length() {
@@ -43,13 +47,16 @@ sealed interface Content {
         public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
             return new Extent(extent.object(), extent.offset() + offset, count).read(environment, store);
         }
+
+@Override
+public Optional<Extent> inBucket(Environment environment, ObjectStore store) { return Optional.of(extent); }
     }
 
-    /** A Parquet file in the bucket that still holds columns which the table no longer has. */
+    /** A Parquet file in the bucket that may hold columns which the table no longer has, or bounds of UUIDs. */
     record Redacted(DataFile file, Set<Integer> keptColumnIds) implements Content {
         private static final Cache<Redacted, Redaction> RECENT = Caffeine.newBuilder()
                 .weakKeys()
-                .maximumWeight(32 << 20)
+                .maximumWeight(Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64))
                 .weigher((Redacted _, Redaction redaction) -> 2 * redaction.tail().length)
                 .build();
 
@@ -62,16 +69,20 @@ sealed interface Content {
         public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
             ByteSource source = ByteSource.of(environment, store, file);
             byte[] bytes = source.read(offset, count);
-            RECENT.get(this, _ -> Redaction.keeping(keptColumnIds, file, source))
-                    .applyTo(bytes, offset);
-            return bytes;
-        }
+            redaction(source).applyTo(bytes, offset); return bytes; }
+
+@Override
+public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+return redaction(ByteSource.of(environment, store, file)).isNeeded() ? Optional.empty() : Optional.of(new Extent(file.object(), file.offset(), file.length()));
+}
+
+private Redaction redaction(ByteSource source) { return RECENT.get(this, _ -> Redaction.keeping(keptColumnIds, file, source)); }
     }
 
     /** A Parquet file that is made again, to the same bytes, whenever it is not among those read last. */
     record Rewritten(int length, Supplier<byte[]> rewrite) implements Content {
         private static final Cache<Rewritten, byte[]> RECENT = Caffeine.newBuilder()
-                .maximumWeight(128 << 20)
+                .executor(Runnable::run).maximumWeight(Runtime.getRuntime().maxMemory() / 8)
                 .weigher((Rewritten file, byte[] _) -> file.length)
                 .expireAfterAccess(Duration.ofMinutes(1))
                 .build();

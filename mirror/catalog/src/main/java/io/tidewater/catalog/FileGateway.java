@@ -1,5 +1,6 @@
 package io.tidewater.catalog;
 
+import io.tidewater.table.state.Extent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.xml.XmlEscapers;
@@ -29,6 +30,7 @@ final class FileGateway {
     private static final String MANIFEST_SUFFIX = ".avro";
     private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
     private static final int PIECE_BYTES = 8 << 20;
+private static final int LEAST_PIECE_BYTES = 1 << 20;
 
     private record Span(int from, int to) {}
 
@@ -52,25 +54,34 @@ final class FileGateway {
                 exchange.getRequestURI().getPath(), key.find() ? key.group(1) : "", !CatalogServer.isHead(exchange));
         if (CatalogServer.isHead(exchange)) {
             exchange.getResponseHeaders().set("Content-Length", Integer.toString(content.length()));
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
+            Visits.current().awaitClient();
+exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
             return;
         }
         String range = exchange.getRequestHeaders().getFirst("Range");
         Span span = range == null ? new Span(0, content.length()) : span(range, content.length());
-        // The first piece is read before the status is sent, so that an expired file gives an error and not a cut
-        // stream.
-        byte[] piece = piece(content, span.from(), span.to());
-        if (range != null) {
-            exchange.getResponseHeaders()
-                    .set("Content-Range", "bytes %d-%d/%d".formatted(span.from(), span.to() - 1, content.length()));
-        }
-        exchange.sendResponseHeaders(
-                range == null ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_PARTIAL, span.to() - span.from());
-        exchange.getResponseBody().write(piece);
-        for (int at = span.from() + PIECE_BYTES; at < span.to(); at += PIECE_BYTES) {
-            exchange.getResponseBody().write(piece(content, at, span.to()));
-        }
-    }
+        Visits.Visit visit = Visits.current();
+for (int at = span.from(); at < span.to(); ) {
+try (Allowance.Held room = visit.downloadMemory(Math.min(PIECE_BYTES, span.to() - at), LEAST_PIECE_BYTES)) {
+visit.work();
+byte[] piece = piece(content, at, room.bytes());
+// The status waits for the first piece, so that an expired file gives an error and not a cut stream.
+if (at == span.from()) {
+visit.awaitClient();
+sendHeaders(exchange, range != null, span, content.length());
+}
+visit.download(exchange.getResponseBody(), piece);
+at += piece.length;
+}
+}
+}
+
+private static void sendHeaders(HttpExchange exchange, boolean ranged, Span span, int length) throws IOException {
+if (ranged) {
+exchange.getResponseHeaders().set("Content-Range", "bytes %d-%d/%d".formatted(span.from(), span.to() - 1, length));
+}
+exchange.sendResponseHeaders(ranged ? HttpURLConnection.HTTP_PARTIAL : HttpURLConnection.HTTP_OK, span.to() - span.from());
+}
 
     static void refuse(HttpExchange exchange, Refusal refusal) throws IOException {
         // PyArrow receives an error into the buffer meant for the file, and parses on into its old contents up to a
@@ -112,7 +123,11 @@ final class FileGateway {
         return content;
     }
 
-    /** The header that opens files with this key. */
+    Optional<Extent> inBucket(Content content) {
+try { return content.inBucket(environment, store); } catch (MissingFileException _) { throw Versions.expired(); }
+}
+
+/** The header that opens files with this key. */
     static String authorization(String accessKey) {
         return "AWS4-HMAC-SHA256 Credential=%s/".formatted(accessKey);
     }
@@ -124,9 +139,9 @@ final class FileGateway {
                 "Use the S3 settings that the catalog sent with this table. They end with the grant or the token.");
     }
 
-    private byte[] piece(Content content, int from, int to) {
+    private byte[] piece(Content content, int from, int count) {
         try {
-            byte[] piece = content.read(environment, store, from, Math.min(PIECE_BYTES, to - from));
+            byte[] piece = content.read(environment, store, from, count);
             bytesServed.increment(piece.length);
             return piece;
         } catch (MissingFileException _) {

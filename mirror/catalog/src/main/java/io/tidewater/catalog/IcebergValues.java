@@ -1,5 +1,6 @@
 package io.tidewater.catalog;
 
+import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
@@ -41,7 +42,7 @@ final class IcebergValues {
         Set<String> taken = columns.stream().map(Column::name).collect(Collectors.toCollection(HashSet::new));
         return new Schema(columns.stream()
                 .map(column -> {
-                    Types.NestedField.Builder field = Types.NestedField.optional(unreserved(column.name(), taken))
+                    Types.NestedField.Builder field = Types.NestedField.optional(unreserved(column, columns, taken))
                             .withId(column.id())
                             .ofType(type(column.type()));
                     column.initialDefault()
@@ -52,11 +53,11 @@ final class IcebergValues {
                 .toList());
     }
 
-    /** Spark cannot read a column that is named like one of Iceberg's own, such as {@code _row_id}. */
-    private static String unreserved(String name, Set<String> taken) {
-        if (!MetadataColumns.isMetadataColumn(name)) {
-            return name;
-        }
+    /** Spark cannot read a column that is named like one of Iceberg's own, such as {@code _row_id}. A feed's keep their names too. */
+private static String unreserved(Column column, List<Column> columns, Set<String> taken) {
+String name = column.name();
+boolean hidesFeeds = ChangeColumns.ALL.stream().anyMatch(own -> own.name().equals(name) && own.id() != column.id() && columns.contains(own));
+if (!MetadataColumns.isMetadataColumn(name) && !hidesFeeds) { return name; }
         String other = name + "_";
         while (!taken.add(other)) {
             other += "_";

@@ -1,5 +1,6 @@
 package io.tidewater.catalog;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -31,7 +32,7 @@ final class RemoteSigning {
     /** Less is not worth a look at the object's size. */
     private static final int LARGE_BYTES = 1 << 20;
 
-    private static final int MAX_REQUEST_BYTES = 64 << 10;
+    
     private static final int REMEMBERED_FILES = 100_000;
 
     @JsonIgnoreProperties(ignoreUnknown = true)
@@ -67,7 +68,7 @@ final class RemoteSigning {
     }
 
     void handle(HttpExchange exchange) throws IOException {
-        Request request = parse(exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES));
+        Request request = parse(exchange.getRequestBody().readAllBytes());
         Matcher address = KEY_AND_FILE.matcher(request.uri().getRawPath());
         if (!address.matches()) {
             throw FileGateway.denied();
@@ -75,13 +76,11 @@ final class RemoteSigning {
         String accessKey = address.group(1);
         String path = address.group(2);
         Content content = gateway.open(path, accessKey, false);
-        SignedRead answer = request.method().equals("GET")
-                        && content instanceof Content.Stored(Extent file)
-                        && isLargeAndWhole(file)
-                ? signer.sign(file.object(), request.headers())
-                : new SignedRead(
+        SignedRead answer = Optional.of(content).filter(it -> request.method().equals("GET") && it.length() >= LARGE_BYTES)
+.flatMap(gateway::inBucket).filter(this::isWhole).map(file -> signer.sign(file.object(), request.headers()))
+.orElseGet(() -> new SignedRead(
                         request.uri().resolve(path),
-                        Map.of("Authorization", List.of(FileGateway.authorization(accessKey))));
+                        Map.of("Authorization", List.of(FileGateway.authorization(accessKey)))));
         CatalogServer.send(exchange, HttpURLConnection.HTTP_OK, "application/json", Json.bytes(answer));
     }
 
@@ -97,9 +96,9 @@ final class RemoteSigning {
     }
 
     /** The logs do not say what else an object holds, so the store is asked for its size. */
-    private boolean isLargeAndWhole(Extent file) {
+    private boolean isWhole(Extent file) {
         return file.offset() == 0
-                && file.length() >= LARGE_BYTES
+                
                 && whole.get(
                         file,
                         _ -> store.list(file.object(), "", 1).contains(new ObjectInfo(file.object(), file.length())));

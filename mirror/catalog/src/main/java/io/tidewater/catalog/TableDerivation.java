@@ -63,7 +63,8 @@ final class TableDerivation {
 
     private final Environment environment;
     private final ObjectStore store;
-    private final MirrorState state;
+    private final Rewrites rewrites;
+private final MirrorState state;
     private final TableState table;
     private final boolean feed;
     private final boolean forPython;
@@ -71,10 +72,11 @@ final class TableDerivation {
     private final Set<Integer> presentColumnIds;
 
     TableDerivation(
-            Environment environment, ObjectStore store, MirrorState state, Relation relation, boolean forPython) {
+            Environment environment, ObjectStore store, Rewrites rewrites, MirrorState state, Relation relation, boolean forPython) {
         this.forPython = forPython;
         this.environment = environment;
         this.store = store;
+this.rewrites = rewrites;
         this.state = state;
         this.table = state.table(relation.tableId());
         this.feed = relation.feed();
@@ -130,7 +132,7 @@ final class TableDerivation {
     /**
      * A file is served as stored unless it lacks a value that Iceberg's schema cannot supply: the position of a large
      * transaction's chunk, or a default such as NaN. Then it is written again with every column, rows in place.
-     * Dropped columns are blanked.
+     * Dropped columns are blanked, and so are bounds of UUIDs.
      */
     private Part part(DataFile file, List<Column> resolved, Mask hidden) {
         boolean complete = IntStream.range(0, columns.size())
@@ -139,20 +141,17 @@ final class TableDerivation {
         if (complete) {
             boolean holdsDropped =
                     file.columns().stream().anyMatch(stats -> !presentColumnIds.contains(stats.columnId()));
-            return new Part(
-                    file,
-                    holdsDropped
-                            ? new Content.Redacted(file, presentColumnIds)
+            boolean holdsUuids = columns.stream().anyMatch(column -> column.type().kind() == ColumnType.Kind.UUID && file.has(column));
+return new Part(file, holdsDropped || holdsUuids ? new Content.Redacted(file, presentColumnIds)
                             : new Content.Stored(new Extent(file.object(), file.offset(), file.length())),
                     hidden);
         }
-        Supplier<EncodedFile> rewrite = () -> {
+        Supplier<EncodedFile> rewrite = () -> rewrites.run(file, () -> {
             var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
                     .forEachRemaining(writer::append);
-            return writer.finish();
-        };
+            return writer.finish(); });
         DataFile rewritten = rewrite.get().unplaced();
         return new Part(
                 rewritten,

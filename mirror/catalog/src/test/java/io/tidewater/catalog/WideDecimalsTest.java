@@ -64,7 +64,7 @@ class WideDecimalsTest {
         return bytes;
     }
 
-    private static FileMetaData footer(byte[] file) throws IOException {
+    static FileMetaData footer(byte[] file) throws IOException {
         int end = file.length - 2 * Integer.BYTES;
         int length = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
         return Util.readFileMetaData(new ByteArrayInputStream(file, end - length, length));

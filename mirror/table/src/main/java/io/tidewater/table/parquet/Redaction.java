@@ -1,5 +1,8 @@
 package io.tidewater.table.parquet;
 
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Statistics;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,12 +14,13 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 
 /**
- * Blanks some of a file's columns wherever they show: in their chunks, the index and the footer's bounds. Every other
- * byte keeps its place, so that any range of a large file can be served without writing the file again.
+ * Blanks some of a file's columns wherever they show: in their chunks, the index and the footer's bounds. It drops the
+ * bounds of UUIDs too, which releases up to 0.3.0 stored. Every other byte keeps its place, so that any range of a large file can be served without writing the file again.
  *
  * @param tail replaces the bytes from {@code tailOffset} on
+ * @param isNeeded whether the stored file shows anything that it hides
  */
-public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail) {
+public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail, boolean isNeeded) {
     /** The footer's length and the magic number. */
     private static final int TRAILER_BYTES = 8;
 
@@ -24,8 +28,8 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail) 
     public static Redaction keeping(Set<Integer> columnIds, DataFile file, ByteSource source) {
         int footerOffset = file.indexOffset() + file.indexLength();
         ByteSource fetched = source.fetched(file.indexOffset(), file.length() - file.indexOffset());
-        byte[] footer =
-                withoutBounds(fetched.read(footerOffset, file.length() - TRAILER_BYTES - footerOffset), columnIds);
+        byte[] stored = fetched.read(footerOffset, file.length() - TRAILER_BYTES - footerOffset);
+byte[] footer = withoutBounds(stored, columnIds);
         byte[] tail = new byte[file.length() - file.indexOffset()];
         // A reader stops at the footer's own end, and ignores the zeros that make up its length.
         System.arraycopy(footer, 0, tail, file.indexLength(), footer.length);
@@ -40,8 +44,7 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail) 
                         .flatMap(group -> group.chunks().stream())
                         .filter(chunk -> !columnIds.contains(chunk.stats().columnId()))
                         .toList(),
-                file.indexOffset(),
-                tail);
+                file.indexOffset(), tail, !Arrays.equals(footer, stored));
     }
 
     /** Changes, in place, bytes that were read from an offset of the file. */
@@ -64,11 +67,15 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail) 
         try {
             FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer));
             for (int column = 0; column < metadata.getSchemaSize() - 1; column++) {
-                if (!keptIds.contains(metadata.getSchema().get(column + 1).getField_id())) {
-                    for (var group : metadata.getRow_groups()) {
-                        group.getColumns().get(column).getMeta_data().unsetStatistics();
-                    }
-                }
+                SchemaElement field = metadata.getSchema().get(column + 1);
+for (var group : metadata.getRow_groups()) {
+ColumnMetaData chunk = group.getColumns().get(column).getMeta_data();
+if (!keptIds.contains(field.getField_id())) {
+chunk.unsetStatistics();
+} else if (!StandardFooter.mayHaveBounds(field)) {
+chunk.setStatistics(new Statistics().setNull_count(chunk.getStatistics().getNull_count()));
+}
+}
             }
             var out = new ByteArrayOutputStream();
             Util.writeFileMetaData(metadata, out);

@@ -1,5 +1,6 @@
 package io.tidewater.table.parquet;
 
+import java.util.UUID;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -133,15 +134,17 @@ final class StandardFooter {
             metadata.addToEncoding_stats(new PageEncodingStats(PageType.DICTIONARY_PAGE, Encoding.PLAIN, 1));
         }
         metadata.addToEncoding_stats(new PageEncodingStats(PageType.DATA_PAGE, written.encoding(), 1));
-        return metadata.setStatistics(describe(chunk.stats(), chunk.type()));
-    }
+        return metadata.setStatistics(describe(field, chunk.stats(), chunk.type())); }
 
-    private static Statistics describe(ColumnStats stats, PhysicalType type) {
+/** Iceberg's Java reader compares the bounds of UUIDs as signed numbers, and so skips row groups that match. */
+static boolean mayHaveBounds(SchemaElement field) { return !(field.isSetLogicalType() && field.getLogicalType().isSetUUID()); }
+
+    private static Statistics describe(SchemaElement field, ColumnStats stats, PhysicalType type) {
         Statistics statistics = new Statistics().setNull_count(stats.nullCount());
         Value min = stats.min();
         Value max = stats.max();
         // Engines that sort NaN above all numbers would skip it on the word of bounds that leave it out.
-        if (min != null && max != null && stats.nanCount() == 0) {
+        if (min != null && max != null && stats.nanCount() == 0 && mayHaveBounds(field)) {
             statistics.setMin_value(plain(min, type)).setMax_value(plain(max, type));
         }
         return statistics;

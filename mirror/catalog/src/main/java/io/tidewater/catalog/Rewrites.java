@@ -1,0 +1,32 @@
+package io.tidewater.catalog;
+
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.EncodedFile;
+import java.net.HttpURLConnection;
+import java.util.function.Supplier;
+/** Writes stored files again in memory, for all of a node's requests within one share of its heap. */
+final class Rewrites {
+    /** The file as it was fetched, the writer's buffer while that doubles, and the result. Likewise for a row group. */
+    private static final int COPIES = 4;
+
+    private final Allowance memory;
+
+    Rewrites(long heapBytes) {
+        memory = new Allowance(heapBytes / 4);
+    }
+
+    /** A file that needs up to half as much again as the share has it alone. */
+    EncodedFile run(DataFile file, Supplier<EncodedFile> rewrite) {
+        long bytes = COPIES * ((long) file.length() + file.groupBytes());
+        if (bytes > memory.capacity() * 3L / 2) {
+            throw new Refusal(
+                    HttpURLConnection.HTTP_BAD_REQUEST,
+                    "FileIsTooLarge",
+                    "A file of this table must be rewritten for this client, which takes %d MB. Raise query.heap, or read the table with SQL."
+                            .formatted(bytes >> 20));
+        }
+        try (var _ = memory.take(bytes)) {
+            return rewrite.get();
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.tidewater.catalog;
+
+import java.nio.file.Path;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.parquet.DataFile;
+import java.time.Duration;
+import io.tidewater.table.parquet.EncodedFile;
+import org.apache.parquet.format.FileMetaData;
+import java.io.IOException;
+import java.util.List;
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.testkit.SeededEnvironment;
+import io.tidewater.base.Settings;
+import io.tidewater.table.schema.TableSchema;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import org.apache.parquet.format.Util;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+class ServedTablesTest {
+    private static final List<Column> COLUMNS = List.of(
+            new Column(1, "id", ColumnType.of(ColumnType.Kind.UUID), false),
+            new Column(2, "_position", ColumnType.of(ColumnType.Kind.BIGINT), true));
+    private static final TableSchema TABLE = new TableSchema(1, 1, "public", "t", COLUMNS, List.of(1));
+
+    private final SeededEnvironment clock = new SeededEnvironment(1);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aTableInConstantUseStillExpires() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            TestCatalog.Loaded table = catalog.load("t");
+            assertThat(catalog.download(table).statusCode()).isEqualTo(200);
+
+            Duration later = catalog.context.get(Settings.TABLES_RETENTION).plusMinutes(1);
+            clock.sleep(later);
+            catalog.commit(later.toMillis(), List.of());
+
+            assertThat(catalog.download(table).body()).asString(UTF_8).contains("VersionExpired");
+        }
+    }
+
+    @Test
+    void aColumnNamedLikeTheFeedsOwnGivesWayThere() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            assertThat(names(catalog.load("t"))).containsExactly("id", "_position");
+            assertThat(names(catalog.load("t$changes"))).containsExactly("id", "_position_", "_position", "_sequence", "_commit_time", "_op");
+        }
+    }
+
+    @Test
+    void newFilesHaveNoBoundsOfUuidsAndMayComeStraightFromTheBucket() throws Exception {
+        assertThat(bounded(file().bytes())).containsExactly(false, true);
+        try (TestCatalog catalog = serving(file())) {
+            assertThat(served(catalog).inBucket(clock, catalog.store)).isPresent();
+        }
+    }
+
+    @Test
+    void olderFilesAreServedWithoutTheirBoundsOfUuids() throws Exception {
+        EncodedFile old = withUuidBounds(file());
+        assertThat(bounded(old.bytes())).containsExactly(true, true);
+        try (TestCatalog catalog = serving(old)) {
+            assertThat(bounded(catalog.download(catalog.load("t")).body())).containsExactly(false, true);
+            assertThat(served(catalog).inBucket(clock, catalog.store)).isEmpty();
+        }
+    }
+
+    private Content served(TestCatalog catalog) throws IOException {
+        return new TableDerivation(clock, catalog.store, new Rewrites(1 << 30), catalog.state(), new Relation(1, false), false)
+                .derive(new UUID(1, 1), "s3://bucket/t").files().get("s3://bucket/t/data/0.parquet");
+    }
+
+    private TestCatalog serving(EncodedFile file) throws IOException {
+        return new TestCatalog(folder, clock, new Visits(Visits.Patience.DEFAULT, new Allowance(1 << 20)), TABLE, List.of(file));
+    }
+
+    private static List<String> names(TestCatalog.Loaded table) {
+        return table.metadata().at("/schemas/0/fields").findValuesAsText("name");
+    }
+
+    private static EncodedFile file() {
+        var writer = new ParquetWriter(COLUMNS, List.of(1));
+        writer.add(0, new byte[16], 0, 16);
+        writer.add(1, 7);
+        writer.endRow();
+        return writer.finish();
+    }
+
+    /** As 0.3.0 wrote it. */
+    private static EncodedFile withUuidBounds(EncodedFile encoded) throws IOException {
+        DataFile file = encoded.unplaced();
+        FileMetaData footer = WideDecimalsTest.footer(encoded.bytes());
+        footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().getStatistics().setMin_value(new byte[16]).setMax_value(new byte[16]);
+        int start = file.indexOffset() + file.indexLength();
+        var out = new ByteOutput();
+        out.write(encoded.bytes(), 0, start);
+        Util.writeFileMetaData(footer, out);
+        out.writeInt(out.size() - start);
+        out.write("PAR1".getBytes(UTF_8));
+        return new EncodedFile(out.toByteArray(), new DataFile("", 0, out.size(), false, file.indexOffset(), file.indexLength(), file.rows(), file.groupBytes(), file.keys(), file.columns()));
+    }
+
+    private static List<Boolean> bounded(byte[] file) throws IOException {
+        return WideDecimalsTest.footer(file).getRow_groups().getFirst().getColumns().stream()
+                .map(chunk -> chunk.getMeta_data().getStatistics().isSetMin_value())
+                .toList();
+    }
+}
