@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** Binds a node's HTTP ports. */
 final class HttpPorts {
     static {
-// The JDK would hold 380 kB for each client that has yet to show a credential.
-System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(32 << 10));
-}
+        // The JDK would hold 380 kB for each client that has yet to show a credential.
+        System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(32 << 10));
+    }
 
-private HttpPorts() {}
+    private HttpPorts() {}
 
     /** The server does not yet run. */
     static HttpServer bind(NodeSpec self, int port, @Nullable SSLContext tls) {

@@ -1,15 +1,12 @@
 package io.tidewater.apply;
 
 import com.google.common.collect.Collections2;
-import io.tidewater.apply.work.MeteredStore;
-import io.tidewater.table.state.Progress;
-import io.tidewater.objects.StoreException;
-import java.util.stream.Stream;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.keys.KeyStocker;
 import io.tidewater.apply.tables.JobRunner;
+import io.tidewater.apply.work.MeteredStore;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
@@ -19,8 +16,10 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.log.FencedException;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,19 +46,22 @@ public final class ApplyWorker {
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
     /** Long enough for any standby to come first. */
-private static final Duration HEAD_START = SILENCE.multipliedBy(3);
+    private static final Duration HEAD_START = SILENCE.multipliedBy(3);
 
-private static final List<Duty> MAIN_DUTIES = List.of(Duty.COMPACT_CHANGES, Duty.APPLY);
+    private static final List<Duty> MAIN_DUTIES = List.of(Duty.COMPACT_CHANGES, Duty.APPLY);
 
-private record Problem(String text, boolean ofStore) {}
+    private record Problem(String text, boolean ofStore) {}
 
-/** It stands until some node has got further. */
-private record Resignation(Progress applied, Progress compacted, String reason, Pace headStart) {
-boolean stands(MirrorState state) { return state.applied().batch().isAtOrBefore(applied.batch()) && state.compacted().batch().isAtOrBefore(compacted.batch()); }
-}
+    /** It stands until some node has got further. */
+    private record Resignation(Progress applied, Progress compacted, String reason, Pace headStart) {
+        boolean stands(MirrorState state) {
+            return state.applied().batch().isAtOrBefore(applied.batch())
+                    && state.compacted().batch().isAtOrBefore(compacted.batch());
+        }
+    }
 
-private final MeteredStore metered;
-private final Workbench bench;
+    private final MeteredStore metered;
+    private final Workbench bench;
     private final ApplyOptions options;
     private final VersionReader versions;
     private final KeyDisk keyDisk;
@@ -70,7 +73,7 @@ private final Workbench bench;
     private final Map<Duty, Problem> problems = new ConcurrentSkipListMap<>();
     private volatile Optional<CommitterDuties> duties = Optional.empty();
     private volatile Optional<Resignation> resignation = Optional.empty();
-private volatile boolean loaded;
+    private volatile boolean loaded;
 
     public ApplyWorker(Environment environment, ObjectStore store, ApplyOptions options) {
         this(environment, store, options, KeyDisk.NONE);
@@ -80,7 +83,7 @@ private volatile boolean loaded;
         this.keyDisk = keyDisk;
         this.options = options;
         metered = new MeteredStore(store);
-bench = new Workbench(environment, metered, options.limits());
+        bench = new Workbench(environment, metered, options.limits());
         versions = new VersionReader(environment, store, options.mirror());
         keys = new KeyCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
@@ -95,30 +98,40 @@ bench = new Workbench(environment, metered, options.limits());
         try {
             Duration pause = current.isPresent() ? current.get().step(duty, jobs) : standBy(duty);
             problems.remove(duty);
-if (duty == Duty.LEAD) { current.ifPresent(this::checkHeadway); }
+            if (duty == Duty.LEAD) {
+                current.ifPresent(this::checkHeadway);
+            }
             return pause;
         } catch (FencedException e) {
             LOG.info("Another node has become the committer: {}", e.getMessage());
             return Duration.ZERO;
         } catch (RuntimeException e) {
-            problems.put(duty, new Problem("Cannot %s: %s".formatted(duty.purpose(), e.getMessage()), e instanceof StoreException));
+            problems.put(
+                    duty,
+                    new Problem(
+                            "Cannot %s: %s".formatted(duty.purpose(), e.getMessage()), e instanceof StoreException));
             throw e;
         }
     }
 
     private void checkHeadway(CommitterDuties leader) {
-MirrorState state = leader.committer().state();
-Optional<Problem> failure = MAIN_DUTIES.stream().flatMap(duty -> Stream.ofNullable(problems.get(duty))).filter(Problem::ofStore).findFirst();
-leader.headway().beat(state, metered.transfers(), leader.isBusy(), failure.isPresent());
-if (leader.headway().shouldGiveWay()) {
-String reason = "It gave up the lead, and no node has got further since. " + failure.orElseThrow().text();
-LOG.warn("Giving up the lead. {}", failure.orElseThrow().text());
-resignation = Optional.of(new Resignation(state.applied(), state.compacted(), reason, new Pace(bench.environment(), HEAD_START).restart()));
-leader.committer().resign();
-}
-}
+        MirrorState state = leader.committer().state();
+        Optional<Problem> failure = MAIN_DUTIES.stream()
+                .flatMap(duty -> Stream.ofNullable(problems.get(duty)))
+                .filter(Problem::ofStore)
+                .findFirst();
+        leader.headway().beat(state, metered.transfers(), leader.isBusy(), failure.isPresent());
+        if (leader.headway().shouldGiveWay()) {
+            String reason = "It gave up the lead, and no node has got further since. "
+                    + failure.orElseThrow().text();
+            LOG.warn("Giving up the lead. {}", failure.orElseThrow().text());
+            resignation = Optional.of(new Resignation(
+                    state.applied(), state.compacted(), reason, new Pace(bench.environment(), HEAD_START).restart()));
+            leader.committer().resign();
+        }
+    }
 
-/** Like a duty, but nothing depends on it, so its failure is no problem of the mirror's. */
+    /** Like a duty, but nothing depends on it, so its failure is no problem of the mirror's. */
     Duration stockKeys() {
         return stocker.step(state());
     }
@@ -130,8 +143,8 @@ leader.committer().resign();
     public NodeReport report() {
         Optional<CommitterDuties> current = leading();
         List<String> causes = new ArrayList<>(Collections2.transform(problems.values(), Problem::text));
-current.flatMap(leader -> leader.headway().problem()).ifPresent(causes::add);
-resignation.filter(it -> it.stands(state())).map(Resignation::reason).ifPresent(causes::add);
+        current.flatMap(leader -> leader.headway().problem()).ifPresent(causes::add);
+        resignation.filter(it -> it.stands(state())).map(Resignation::reason).ifPresent(causes::add);
         current.flatMap(leader -> leader.committer().trouble()).ifPresent(causes::add);
         return new NodeReport(loaded, current.isPresent(), causes);
     }
@@ -184,7 +197,9 @@ resignation.filter(it -> it.stands(state())).map(Resignation::reason).ifPresent(
         }
         LogSlot known = versions.state().version();
         // Silence counts only while the store answers, and only up to the moment at which the poll began.
-        boolean silent = silence.isDue() && !problems.containsKey(Duty.LEAD) && resignation.map(it -> it.headStart().isDue()).orElse(true);
+        boolean silent = silence.isDue()
+                && !problems.containsKey(Duty.LEAD)
+                && resignation.map(it -> it.headStart().isDue()).orElse(true);
         MirrorState state = versions.poll();
         if (!state.version().equals(known) || problems.containsKey(Duty.LEAD)) {
             silence.restart();

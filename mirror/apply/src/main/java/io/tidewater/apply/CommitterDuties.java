@@ -1,6 +1,5 @@
 package io.tidewater.apply;
 
-import io.tidewater.table.state.MirrorState;
 import com.google.common.collect.Comparators;
 import io.tidewater.apply.changes.ChangeCompactor;
 import io.tidewater.apply.changes.FeedCompactor;
@@ -27,6 +26,7 @@ import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Control;
 import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +54,7 @@ final class CommitterDuties {
     private final ShapeSweeper shapes;
     private final CacheSweeper caches;
     private final Headway headway;
-private final Pace compactions;
+    private final Pace compactions;
     private final Duration cleanupPause;
 
     CommitterDuties(
@@ -65,7 +65,7 @@ private final Pace compactions;
             KeyCache keys,
             DeleteVectors vectors) {
         this.committer = committer;
-headway = new Headway(bench.environment());
+        headway = new Headway(bench.environment());
         Chain metalog = Metalog.chain(bench.store(), bench.environment(), options.mirror());
         SegmentMerger merger = new SegmentMerger(bench, keys);
         this.bench = bench;
@@ -95,15 +95,17 @@ headway = new Headway(bench.environment());
         return committer;
     }
 
-    Headway headway() { return headway; }
+    Headway headway() {
+        return headway;
+    }
 
-/** Whether there are changes to merge or to apply. */
-boolean isBusy() {
-MirrorState state = committer.state();
-return changes.isMerging() || (!state.paused() && !state.pending().isEmpty());
-}
+    /** Whether there are changes to merge or to apply. */
+    boolean isBusy() {
+        MirrorState state = committer.state();
+        return changes.isMerging() || (!state.paused() && !state.pending().isEmpty());
+    }
 
-Progress captured() {
+    Progress captured() {
         return changes.captured();
     }
 

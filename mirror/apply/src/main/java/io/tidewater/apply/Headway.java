@@ -1,10 +1,11 @@
 package io.tidewater.apply;
 
 import com.google.common.collect.Comparators;
-import java.time.Duration;
 import io.tidewater.base.Environment;
 import io.tidewater.table.state.MirrorState;
+import java.time.Duration;
 import java.util.Optional;
+
 /**
  * Whether the committer's work advances, which its heartbeats do not show. It counts only the time in which they
  * succeed, so neither a pause of the process nor an outage of the store is taken for a stall.
@@ -35,7 +36,8 @@ final class Headway {
     void beat(MirrorState state, long transfers, boolean busy, boolean storeFails) {
         long now = environment.nanoTime();
         Duration passed = Comparators.min(LONGEST_BEAT, Duration.ofNanos(now - lastBeatNanos));
-        long batches = state.applied().batch().value() + state.compacted().batch().value();
+        long batches =
+                state.applied().batch().value() + state.compacted().batch().value();
         boolean advanced = batches != lastBatches;
         still = busy && !advanced && transfers == lastTransfers ? still.plus(passed) : Duration.ZERO;
         failing = storeFails && !advanced ? failing.plus(passed) : Duration.ZERO;
@@ -47,8 +49,9 @@ final class Headway {
     Optional<String> problem() {
         return Optional.of(still)
                 .filter(time -> time.compareTo(STALL) >= 0)
-                .map(time -> "Apply stands still: changes are waiting, and for %d s no read or write of their files has ended. Check its connection to the store."
-                        .formatted(time.toSeconds()));
+                .map(time ->
+                        "Apply stands still: changes are waiting, and for %d s no read or write of their files has ended. Check its connection to the store."
+                                .formatted(time.toSeconds()));
     }
 
     /** Whether another node should try, since its way to the store may be better. */

@@ -1,21 +1,22 @@
 package io.tidewater.apply;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import io.tidewater.base.Environment;
-import io.tidewater.testkit.FaultyStore;
-import io.tidewater.apply.work.Limits;
-import java.util.List;
-import io.tidewater.apply.commit.ObjectNames;
-import io.tidewater.objects.StoreException;
-import org.junit.jupiter.api.Test;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidewater.apply.work.Workbench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.apply.commit.ObjectNames;
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.StoreException;
+import io.tidewater.testkit.FaultyStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** A committer whose heartbeats go on while its work does not. */
 class HeadwayTest {
     private static final Limits LIMITS = new Limits(1, 1 << 20, 1_000_000, 100_000, 10_000, 3, 64 << 20, 100, 16, 512);
@@ -66,10 +67,19 @@ class HeadwayTest {
     @Test
     void aCommitterThatCannotUploadGivesWayAndSaysSo() {
         ApplyOptions options = mirror.options;
-        var standby = new ApplyWorker(mirror.clock, mirror.objects, new ApplyOptions(
-                "standby", options.mirror(), options.interval(), options.changesRetention(), options.tablesRetention(), LIMITS));
+        var standby = new ApplyWorker(
+                mirror.clock,
+                mirror.objects,
+                new ApplyOptions(
+                        "standby",
+                        options.mirror(),
+                        options.interval(),
+                        options.changesRetention(),
+                        options.tablesRetention(),
+                        LIMITS));
         mirror.store.follow((verb, key) -> verb == FaultyStore.Verb.CREATE && key.startsWith(ObjectNames.TABLES)
-                ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE);
+                ? FaultyStore.Fault.REFUSED
+                : FaultyStore.Fault.NONE);
         mirror.clock.sleep(options.interval());
         assertThatThrownBy(() -> mirror.worker.step(Duty.COMPACT_CHANGES)).isInstanceOf(StoreException.class);
 
@@ -84,7 +94,8 @@ class HeadwayTest {
         standby.step(Duty.COMPACT_CHANGES);
         standby.step(Duty.APPLY);
         beat(1);
-        assertThat(mirror.state().applied().position()).isEqualTo(mirror.batches.last().through());
+        assertThat(mirror.state().applied().position())
+                .isEqualTo(mirror.batches.last().through());
         assertThat(mirror.worker.report().problems()).isEmpty();
     }
 
@@ -95,15 +106,16 @@ class HeadwayTest {
         var first = new CompletableFuture<Thread>();
 
         assertThatThrownBy(() -> bench.request(List.of(0, 1), _ -> {
-            started.countDown();
-            Uninterruptibles.awaitUninterruptibly(started);
-            if (Thread.currentThread().isVirtual()) {
-                first.complete(Thread.currentThread());
-                throw new StoreException("away");
-            }
-            Uninterruptibles.joinUninterruptibly(first.join());
-            throw new StackOverflowError();
-        })).isInstanceOf(StackOverflowError.class);
+                    started.countDown();
+                    Uninterruptibles.awaitUninterruptibly(started);
+                    if (Thread.currentThread().isVirtual()) {
+                        first.complete(Thread.currentThread());
+                        throw new StoreException("away");
+                    }
+                    Uninterruptibles.joinUninterruptibly(first.join());
+                    throw new StackOverflowError();
+                }))
+                .isInstanceOf(StackOverflowError.class);
     }
 
     private void trade() {

@@ -1,32 +1,39 @@
 package io.tidewater.apply;
 
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.ColumnType;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.table.RowDigest;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
-import java.util.stream.IntStream;
-import io.tidewater.apply.work.Limits;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.row.Operation;
-import io.tidewater.table.vector.RowBlock;
-import io.tidewater.table.RowDigest;
-import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** An index of long values must keep to its memory. So its pages are small once decoded, and it leaves out what cannot be. */
 class LongIndexEntriesTest {
     private static final Limits LIMITS = new Limits(1, 1 << 20, 1_000_000, 4 << 20, 10_000, 8, 64 << 20, 100, 16, 512);
-    private static final TableSchema DOCS = new TableSchema(1, 1, "public", "docs",
-            List.of(new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), false),
+    private static final TableSchema DOCS = new TableSchema(
+            1,
+            1,
+            "public",
+            "docs",
+            List.of(
+                    new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), false),
                     new Column(2, "customer", ColumnType.of(ColumnType.Kind.BIGINT), true),
                     new Column(3, "body", ColumnType.of(ColumnType.Kind.TEXT), true)),
             List.of(1));
@@ -48,10 +55,17 @@ class LongIndexEntriesTest {
 
         List<RowBlock> pages = index.runs().values().stream()
                 .flatMap(run -> run.parts().stream())
-                .flatMap(part -> IndexPages.pages(part, IndexPages.directoryOf(part).read(mirror.clock, mirror.objects)).stream())
-                .map(page -> IndexPages.read(page, mirror.objects.get(page.object()).orElseThrow(), page.offset(), DOCS.columns()))
+                .flatMap(part ->
+                        IndexPages.pages(part, IndexPages.directoryOf(part).read(mirror.clock, mirror.objects))
+                                .stream())
+                .map(page -> IndexPages.read(
+                        page, mirror.objects.get(page.object()).orElseThrow(), page.offset(), DOCS.columns()))
                 .toList();
-        assertThat(pages.stream().mapToLong(page -> ((BytesVector) page.column(2)).valueBytes(0, page.size())).max().orElseThrow()).isLessThan(512 << 10);
+        assertThat(pages.stream()
+                        .mapToLong(page -> ((BytesVector) page.column(2)).valueBytes(0, page.size()))
+                        .max()
+                        .orElseThrow())
+                .isLessThan(512 << 10);
         assertThat(pages.stream().map(RowDigest::of).reduce(RowDigest::plus))
                 .isEqualTo(mirror.read(DOCS).stream().map(RowDigest::of).reduce(RowDigest::plus));
     }
@@ -64,7 +78,9 @@ class LongIndexEntriesTest {
         insert(1, 20_000_000);
         TableIndex index = build();
 
-        assertThat(index.uncovered(mirror.state().table(1))).extracting(TargetFile::liveRows).containsExactly(1, 1);
+        assertThat(index.uncovered(mirror.state().table(1)))
+                .extracting(TargetFile::liveRows)
+                .containsExactly(1, 1);
         assertThat(mirror.worker.report().problems()).isEmpty();
     }
 
@@ -80,7 +96,9 @@ class LongIndexEntriesTest {
         RowBlock block = RowBlock.of(
                 LongVector.of(ids),
                 LongVector.of(LongStream.of(ids).map(id -> id * 7919 % 101).toArray()),
-                BytesVector.of(LongStream.of(ids).mapToObj(id -> id + "x".repeat(length)).toArray(String[]::new)));
+                BytesVector.of(LongStream.of(ids)
+                        .mapToObj(id -> id + "x".repeat(length))
+                        .toArray(String[]::new)));
         int[] inserts = new int[rows];
         Arrays.fill(inserts, Operation.INSERT.ordinal());
         mirror.batches.publish(List.of(), List.of(mirror.batches.changes(DOCS, block, inserts)));

@@ -2,6 +2,7 @@ package io.tidewater.catalog;
 
 import com.google.common.primitives.Ints;
 import java.util.concurrent.Semaphore;
+
 /** A share of the heap, from which requests take bytes before they allocate them. */
 final class Allowance {
     private final int capacity;

@@ -1,20 +1,19 @@
 package io.tidewater.catalog;
 
-import io.tidewater.objects.ReadSigner;
-import java.io.ByteArrayInputStream;
-import io.tidewater.objects.ObjectStore;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.NodeContext;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.ReadSigner;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.state.MirrorState;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.Objects;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,11 +36,18 @@ public final class CatalogServer {
      */
     public static void start(
             HttpServer server, NodeContext context, S3ObjectStore store, Supplier<MirrorState> applied) {
-var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(Runtime.getRuntime().maxMemory() / 8));
-start(server, context, store, store.readSigner(), applied, visits);
-}
+        var visits = new Visits(
+                Visits.Patience.DEFAULT, new Allowance(Runtime.getRuntime().maxMemory() / 8));
+        start(server, context, store, store.readSigner(), applied, visits);
+    }
 
-static void start(HttpServer server, NodeContext context, ObjectStore store, ReadSigner signer, Supplier<MirrorState> applied, Visits visits) {
+    static void start(
+            HttpServer server,
+            NodeContext context,
+            ObjectStore store,
+            ReadSigner signer,
+            Supplier<MirrorState> applied,
+            Visits visits) {
         var versions = new Versions(context, store, applied);
         var readers = new Readers(context.config(), new AccessStore(store, context.environment()));
         var connections = new Connections(context, readers, versions);
@@ -72,7 +78,7 @@ static void start(HttpServer server, NodeContext context, ObjectStore store, Rea
     static void send(HttpExchange exchange, int status, String contentType, byte[] body) throws IOException {
         exchange.getResponseHeaders().set("Content-Type", contentType);
         Visits.current().awaitClient();
-exchange.sendResponseHeaders(status, isHead(exchange) ? -1 : body.length);
+        exchange.sendResponseHeaders(status, isHead(exchange) ? -1 : body.length);
         if (!isHead(exchange)) {
             Visits.current().reply(exchange.getResponseBody(), body);
         }
@@ -92,9 +98,10 @@ exchange.sendResponseHeaders(status, isHead(exchange) ? -1 : body.length);
 
     private static void serve(HttpExchange exchange, HttpHandler handler, Refuser refuser) throws IOException {
         try (exchange) {
-exchange.setStreams(new ByteArrayInputStream(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES)), null);
-Visits.current().work();
-try {
+            exchange.setStreams(
+                    new ByteArrayInputStream(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES)), null);
+            Visits.current().work();
+            try {
                 handler.handle(exchange);
             } catch (Refusal refusal) {
                 refuser.refuse(exchange, refusal);

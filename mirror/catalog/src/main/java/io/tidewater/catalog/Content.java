@@ -1,6 +1,5 @@
 package io.tidewater.catalog;
 
-import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.base.Environment;
@@ -11,6 +10,7 @@ import io.tidewater.table.parquet.Redaction;
 import io.tidewater.table.state.Extent;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -21,9 +21,11 @@ sealed interface Content {
     byte[] read(Environment environment, ObjectStore store, int offset, int count);
 
     /** Where the bucket has the file, if a client may read it as it is there. */
-default Optional<Extent> inBucket(Environment environment, ObjectStore store) { return Optional.empty(); }
+    default Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+        return Optional.empty();
+    }
 
-/** Metadata and deletion vectors, which exist only here. */
+    /** Metadata and deletion vectors, which exist only here. */
     record Derived(byte[] bytes) implements Content {
         @Override
         public int length() {
@@ -48,8 +50,10 @@ default Optional<Extent> inBucket(Environment environment, ObjectStore store) { 
             return new Extent(extent.object(), extent.offset() + offset, count).read(environment, store);
         }
 
-@Override
-public Optional<Extent> inBucket(Environment environment, ObjectStore store) { return Optional.of(extent); }
+        @Override
+        public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+            return Optional.of(extent);
+        }
     }
 
     /** A Parquet file in the bucket that may hold columns which the table no longer has, or bounds of UUIDs. */
@@ -69,20 +73,27 @@ public Optional<Extent> inBucket(Environment environment, ObjectStore store) { r
         public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
             ByteSource source = ByteSource.of(environment, store, file);
             byte[] bytes = source.read(offset, count);
-            redaction(source).applyTo(bytes, offset); return bytes; }
+            redaction(source).applyTo(bytes, offset);
+            return bytes;
+        }
 
-@Override
-public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
-return redaction(ByteSource.of(environment, store, file)).isNeeded() ? Optional.empty() : Optional.of(new Extent(file.object(), file.offset(), file.length()));
-}
+        @Override
+        public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+            return redaction(ByteSource.of(environment, store, file)).isNeeded()
+                    ? Optional.empty()
+                    : Optional.of(new Extent(file.object(), file.offset(), file.length()));
+        }
 
-private Redaction redaction(ByteSource source) { return RECENT.get(this, _ -> Redaction.keeping(keptColumnIds, file, source)); }
+        private Redaction redaction(ByteSource source) {
+            return RECENT.get(this, _ -> Redaction.keeping(keptColumnIds, file, source));
+        }
     }
 
     /** A Parquet file that is made again, to the same bytes, whenever it is not among those read last. */
     record Rewritten(int length, Supplier<byte[]> rewrite) implements Content {
         private static final Cache<Rewritten, byte[]> RECENT = Caffeine.newBuilder()
-                .executor(Runnable::run).maximumWeight(Runtime.getRuntime().maxMemory() / 8)
+                .executor(Runnable::run)
+                .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
                 .weigher((Rewritten file, byte[] _) -> file.length)
                 .expireAfterAccess(Duration.ofMinutes(1))
                 .build();

@@ -1,6 +1,5 @@
 package io.tidewater.catalog;
 
-import io.tidewater.table.state.Extent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.xml.XmlEscapers;
@@ -12,6 +11,7 @@ import io.tidewater.catalog.Connections.KeyHolder;
 import io.tidewater.catalog.Versions.Pinned;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.MirrorState;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -30,7 +30,7 @@ final class FileGateway {
     private static final String MANIFEST_SUFFIX = ".avro";
     private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
     private static final int PIECE_BYTES = 8 << 20;
-private static final int LEAST_PIECE_BYTES = 1 << 20;
+    private static final int LEAST_PIECE_BYTES = 1 << 20;
 
     private record Span(int from, int to) {}
 
@@ -55,33 +55,35 @@ private static final int LEAST_PIECE_BYTES = 1 << 20;
         if (CatalogServer.isHead(exchange)) {
             exchange.getResponseHeaders().set("Content-Length", Integer.toString(content.length()));
             Visits.current().awaitClient();
-exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
             return;
         }
         String range = exchange.getRequestHeaders().getFirst("Range");
         Span span = range == null ? new Span(0, content.length()) : span(range, content.length());
         Visits.Visit visit = Visits.current();
-for (int at = span.from(); at < span.to(); ) {
-try (Allowance.Held room = visit.downloadMemory(Math.min(PIECE_BYTES, span.to() - at), LEAST_PIECE_BYTES)) {
-visit.work();
-byte[] piece = piece(content, at, room.bytes());
-// The status waits for the first piece, so that an expired file gives an error and not a cut stream.
-if (at == span.from()) {
-visit.awaitClient();
-sendHeaders(exchange, range != null, span, content.length());
-}
-visit.download(exchange.getResponseBody(), piece);
-at += piece.length;
-}
-}
-}
+        for (int at = span.from(); at < span.to(); ) {
+            try (Allowance.Held room = visit.downloadMemory(Math.min(PIECE_BYTES, span.to() - at), LEAST_PIECE_BYTES)) {
+                visit.work();
+                byte[] piece = piece(content, at, room.bytes());
+                // The status waits for the first piece, so that an expired file gives an error and not a cut stream.
+                if (at == span.from()) {
+                    visit.awaitClient();
+                    sendHeaders(exchange, range != null, span, content.length());
+                }
+                visit.download(exchange.getResponseBody(), piece);
+                at += piece.length;
+            }
+        }
+    }
 
-private static void sendHeaders(HttpExchange exchange, boolean ranged, Span span, int length) throws IOException {
-if (ranged) {
-exchange.getResponseHeaders().set("Content-Range", "bytes %d-%d/%d".formatted(span.from(), span.to() - 1, length));
-}
-exchange.sendResponseHeaders(ranged ? HttpURLConnection.HTTP_PARTIAL : HttpURLConnection.HTTP_OK, span.to() - span.from());
-}
+    private static void sendHeaders(HttpExchange exchange, boolean ranged, Span span, int length) throws IOException {
+        if (ranged) {
+            exchange.getResponseHeaders()
+                    .set("Content-Range", "bytes %d-%d/%d".formatted(span.from(), span.to() - 1, length));
+        }
+        exchange.sendResponseHeaders(
+                ranged ? HttpURLConnection.HTTP_PARTIAL : HttpURLConnection.HTTP_OK, span.to() - span.from());
+    }
 
     static void refuse(HttpExchange exchange, Refusal refusal) throws IOException {
         // PyArrow receives an error into the buffer meant for the file, and parses on into its old contents up to a
@@ -124,10 +126,14 @@ exchange.sendResponseHeaders(ranged ? HttpURLConnection.HTTP_PARTIAL : HttpURLCo
     }
 
     Optional<Extent> inBucket(Content content) {
-try { return content.inBucket(environment, store); } catch (MissingFileException _) { throw Versions.expired(); }
-}
+        try {
+            return content.inBucket(environment, store);
+        } catch (MissingFileException _) {
+            throw Versions.expired();
+        }
+    }
 
-/** The header that opens files with this key. */
+    /** The header that opens files with this key. */
     static String authorization(String accessKey) {
         return "AWS4-HMAC-SHA256 Credential=%s/".formatted(accessKey);
     }

@@ -54,10 +54,13 @@ final class IcebergValues {
     }
 
     /** Spark cannot read a column that is named like one of Iceberg's own, such as {@code _row_id}. A feed's keep their names too. */
-private static String unreserved(Column column, List<Column> columns, Set<String> taken) {
-String name = column.name();
-boolean hidesFeeds = ChangeColumns.ALL.stream().anyMatch(own -> own.name().equals(name) && own.id() != column.id() && columns.contains(own));
-if (!MetadataColumns.isMetadataColumn(name) && !hidesFeeds) { return name; }
+    private static String unreserved(Column column, List<Column> columns, Set<String> taken) {
+        String name = column.name();
+        boolean hidesFeeds = ChangeColumns.ALL.stream()
+                .anyMatch(own -> own.name().equals(name) && own.id() != column.id() && columns.contains(own));
+        if (!MetadataColumns.isMetadataColumn(name) && !hidesFeeds) {
+            return name;
+        }
         String other = name + "_";
         while (!taken.add(other)) {
             other += "_";

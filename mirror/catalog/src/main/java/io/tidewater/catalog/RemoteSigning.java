@@ -1,6 +1,5 @@
 package io.tidewater.catalog;
 
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -17,6 +16,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +32,6 @@ final class RemoteSigning {
     /** Less is not worth a look at the object's size. */
     private static final int LARGE_BYTES = 1 << 20;
 
-    
     private static final int REMEMBERED_FILES = 100_000;
 
     @JsonIgnoreProperties(ignoreUnknown = true)
@@ -76,9 +75,12 @@ final class RemoteSigning {
         String accessKey = address.group(1);
         String path = address.group(2);
         Content content = gateway.open(path, accessKey, false);
-        SignedRead answer = Optional.of(content).filter(it -> request.method().equals("GET") && it.length() >= LARGE_BYTES)
-.flatMap(gateway::inBucket).filter(this::isWhole).map(file -> signer.sign(file.object(), request.headers()))
-.orElseGet(() -> new SignedRead(
+        SignedRead answer = Optional.of(content)
+                .filter(it -> request.method().equals("GET") && it.length() >= LARGE_BYTES)
+                .flatMap(gateway::inBucket)
+                .filter(this::isWhole)
+                .map(file -> signer.sign(file.object(), request.headers()))
+                .orElseGet(() -> new SignedRead(
                         request.uri().resolve(path),
                         Map.of("Authorization", List.of(FileGateway.authorization(accessKey)))));
         CatalogServer.send(exchange, HttpURLConnection.HTTP_OK, "application/json", Json.bytes(answer));
@@ -98,7 +100,6 @@ final class RemoteSigning {
     /** The logs do not say what else an object holds, so the store is asked for its size. */
     private boolean isWhole(Extent file) {
         return file.offset() == 0
-                
                 && whole.get(
                         file,
                         _ -> store.list(file.object(), "", 1).contains(new ObjectInfo(file.object(), file.length())));

@@ -4,6 +4,7 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import java.net.HttpURLConnection;
 import java.util.function.Supplier;
+
 /** Writes stored files again in memory, for all of a node's requests within one share of its heap. */
 final class Rewrites {
     /** The file as it was fetched, the writer's buffer while that doubles, and the result. Likewise for a row group. */

@@ -64,7 +64,7 @@ final class TableDerivation {
     private final Environment environment;
     private final ObjectStore store;
     private final Rewrites rewrites;
-private final MirrorState state;
+    private final MirrorState state;
     private final TableState table;
     private final boolean feed;
     private final boolean forPython;
@@ -72,11 +72,16 @@ private final MirrorState state;
     private final Set<Integer> presentColumnIds;
 
     TableDerivation(
-            Environment environment, ObjectStore store, Rewrites rewrites, MirrorState state, Relation relation, boolean forPython) {
+            Environment environment,
+            ObjectStore store,
+            Rewrites rewrites,
+            MirrorState state,
+            Relation relation,
+            boolean forPython) {
         this.forPython = forPython;
         this.environment = environment;
         this.store = store;
-this.rewrites = rewrites;
+        this.rewrites = rewrites;
         this.state = state;
         this.table = state.table(relation.tableId());
         this.feed = relation.feed();
@@ -141,8 +146,12 @@ this.rewrites = rewrites;
         if (complete) {
             boolean holdsDropped =
                     file.columns().stream().anyMatch(stats -> !presentColumnIds.contains(stats.columnId()));
-            boolean holdsUuids = columns.stream().anyMatch(column -> column.type().kind() == ColumnType.Kind.UUID && file.has(column));
-return new Part(file, holdsDropped || holdsUuids ? new Content.Redacted(file, presentColumnIds)
+            boolean holdsUuids = columns.stream()
+                    .anyMatch(column -> column.type().kind() == ColumnType.Kind.UUID && file.has(column));
+            return new Part(
+                    file,
+                    holdsDropped || holdsUuids
+                            ? new Content.Redacted(file, presentColumnIds)
                             : new Content.Stored(new Extent(file.object(), file.offset(), file.length())),
                     hidden);
         }
@@ -151,7 +160,8 @@ return new Part(file, holdsDropped || holdsUuids ? new Content.Redacted(file, pr
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
                     .forEachRemaining(writer::append);
-            return writer.finish(); });
+            return writer.finish();
+        });
         DataFile rewritten = rewrite.get().unplaced();
         return new Part(
                 rewritten,

@@ -29,7 +29,8 @@ final class Versions implements Connection.History {
     /** The bucket in which the catalog's clients see its files. */
     static final String BUCKET = "tidewater-catalog";
 
-    private static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+    private static final long CACHE_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
     /** So soon after a version expires, its name stops working. */
     private static final Duration RECHECK = Duration.ofSeconds(10);
 
@@ -74,7 +75,7 @@ final class Versions implements Connection.History {
     private final ObjectStore store;
     private final Supplier<MirrorState> applied;
     private final VersionReader reader;
-private final Rewrites rewrites = new Rewrites(Runtime.getRuntime().maxMemory());
+    private final Rewrites rewrites = new Rewrites(Runtime.getRuntime().maxMemory());
     private final Duration retention;
     private final AtomicReference<Offered> offered = new AtomicReference<>();
     /** The query node's own states. Each shares with the next all that did not change. */
@@ -102,7 +103,11 @@ private final Rewrites rewrites = new Rewrites(Runtime.getRuntime().maxMemory())
         reader =
                 new VersionReader(context.environment(), store, context.config().id());
         retention = context.get(Settings.TABLES_RETENTION);
-unexpired = Caffeine.newBuilder().maximumSize(1024).ticker(context.environment()::nanoTime).expireAfterWrite(RECHECK).build();
+        unexpired = Caffeine.newBuilder()
+                .maximumSize(1024)
+                .ticker(context.environment()::nanoTime)
+                .expireAfterWrite(RECHECK)
+                .build();
         followed = Caffeine.newBuilder()
                 .maximumSize(MAX_VERSIONS)
                 .expireAfterWrite(retention)
@@ -133,9 +138,11 @@ unexpired = Caffeine.newBuilder().maximumSize(1024).ticker(context.environment()
         return Optional.ofNullable(followed.getIfPresent(version)).or(() -> loadCopy(version));
     }
 
-    private boolean hasExpired(long version) { return !unexpired.get(version, this::isWithinRetention); }
+    private boolean hasExpired(long version) {
+        return !unexpired.get(version, this::isWithinRetention);
+    }
 
-/** Its entry outlasts its files, so its age decides, by the clock that cleanup goes by. */
+    /** Its entry outlasts its files, so its age decides, by the clock that cleanup goes by. */
     private boolean isWithinRetention(long version) {
         return reader.entry(new LogSlot(version))
                 .map(entry -> VersionEntry.decode(entry.payload()).clockMillis())
@@ -155,12 +162,16 @@ unexpired = Caffeine.newBuilder().maximumSize(1024).ticker(context.environment()
     }
 
     IcebergTable table(Pinned pinned) {
-if (hasExpired(pinned.version())) { throw expired(); }
+        if (hasExpired(pinned.version())) {
+            throw expired();
+        }
         return tables.get(pinned, _ -> {
             try {
                 return new TableDerivation(
                                 context.environment(),
-                                store, rewrites, at(pinned.version()),
+                                store,
+                                rewrites,
+                                at(pinned.version()),
                                 pinned.relation(),
                                 pinned.forPython())
                         .derive(context.config().id(), "s3://" + BUCKET + "/" + pinned.folder());

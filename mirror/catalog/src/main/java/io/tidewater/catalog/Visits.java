@@ -1,15 +1,16 @@
 package io.tidewater.catalog;
 
-import java.util.SequencedMap;
-import java.io.InterruptedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Runs each request on a thread of its own, and hangs up on clients that keep theirs waiting. Only a few requests work at
  * once, and one that waits for its client is not among them, so no client can hold up another.
@@ -22,7 +23,8 @@ final class Visits implements Executor {
      * @param mostWaiting downloads aside. Beyond so many, the longest wait ends at once.
      */
     record Patience(Duration usual, Duration download, Duration crowded, int mostWaiting) {
-        static final Patience DEFAULT = new Patience(Duration.ofSeconds(30), Duration.ofMinutes(10), Duration.ofSeconds(10), 512);
+        static final Patience DEFAULT =
+                new Patience(Duration.ofSeconds(30), Duration.ofMinutes(10), Duration.ofSeconds(10), 512);
     }
 
     private static final int MOST_WORKING = 32;
@@ -87,7 +89,8 @@ final class Visits implements Executor {
     private void tickLater() {
         if (!ticking && !(waits.isEmpty() && downloadWaits.isEmpty())) {
             ticking = true;
-            CompletableFuture.delayedExecutor(TICK.toMillis(), TimeUnit.MILLISECONDS, Runnable::run).execute(this::tick);
+            CompletableFuture.delayedExecutor(TICK.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::tick);
         }
     }
 

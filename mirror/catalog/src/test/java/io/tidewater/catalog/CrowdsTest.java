@@ -1,30 +1,32 @@
 package io.tidewater.catalog;
 
-import java.lang.management.MemoryMXBean;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
-import io.tidewater.table.schema.Value;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Collections;
-import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.ColumnType;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.tidewater.table.parquet.EncodedFile;
-import io.tidewater.base.Environment;
-import io.tidewater.testkit.FaultyStore;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import io.tidewater.table.parquet.ParquetWriter;
-import java.util.Random;
-import io.tidewater.table.schema.TableSchema;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.base.Environment;
+import io.tidewater.table.parquet.EncodedFile;
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.FaultyStore;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Many clients, slow clients and large files leave the node its memory, and others their turn. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CrowdsTest {
@@ -83,11 +85,17 @@ class CrowdsTest {
 
     @Test
     void rewritesKeepToTheirShareOfTheHeap() throws Exception {
-        var added = new Column(3, "ratio", ColumnType.of(ColumnType.Kind.DOUBLE), true,
+        var added = new Column(
+                3,
+                "ratio",
+                ColumnType.of(ColumnType.Kind.DOUBLE),
+                true,
                 Optional.of(new Value.OfLong(Double.doubleToLongBits(Double.NaN))));
-        var table = new TableSchema(1, 2, "public", "t", List.of(COLUMNS.getFirst(), COLUMNS.getLast(), added), List.of(1));
+        var table =
+                new TableSchema(1, 2, "public", "t", List.of(COLUMNS.getFirst(), COLUMNS.getLast(), added), List.of(1));
         var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(1));
-        try (var catalog = new TestCatalog(folder, Environment.SYSTEM, visits, table, Collections.nCopies(8, noise(1000)))) {
+        try (var catalog =
+                new TestCatalog(folder, Environment.SYSTEM, visits, table, Collections.nCopies(8, noise(1000)))) {
             var atOnce = new AtomicInteger();
             var most = new AtomicInteger();
             var all = new CompletableFuture<String>();
@@ -100,19 +108,30 @@ class CrowdsTest {
                 return FaultyStore.Fault.NONE;
             });
 
-            assertThat(derive(catalog, 80 << 20).files().values()).filteredOn(Content.Rewritten.class::isInstance).hasSize(8);
+            assertThat(derive(catalog, 80 << 20).files().values())
+                    .filteredOn(Content.Rewritten.class::isInstance)
+                    .hasSize(8);
             assertThat(most.get()).isLessThanOrEqualTo(2);
-            assertThatThrownBy(() -> derive(catalog, 8 << 20)).isInstanceOf(Refusal.class).hasMessageContaining("query.heap");
+            assertThatThrownBy(() -> derive(catalog, 8 << 20))
+                    .isInstanceOf(Refusal.class)
+                    .hasMessageContaining("query.heap");
         }
     }
 
     private static IcebergTable derive(TestCatalog catalog, long heapBytes) throws IOException {
-        return new TableDerivation(Environment.SYSTEM, catalog.store, new Rewrites(heapBytes), catalog.state(), new Relation(1, false), false)
+        return new TableDerivation(
+                        Environment.SYSTEM,
+                        catalog.store,
+                        new Rewrites(heapBytes),
+                        catalog.state(),
+                        new Relation(1, false),
+                        false)
                 .derive(new UUID(1, 1), "s3://bucket/t");
     }
 
     private TestCatalog serving(Visits.Patience patience, long downloadBytes) throws IOException {
-        return new TestCatalog(folder, Environment.SYSTEM, new Visits(patience, new Allowance(downloadBytes)), TABLE, List.of(LARGE));
+        return new TestCatalog(
+                folder, Environment.SYSTEM, new Visits(patience, new Allowance(downloadBytes)), TABLE, List.of(LARGE));
     }
 
     private static long usedHeap() {

@@ -1,25 +1,27 @@
 package io.tidewater.catalog;
 
-import java.nio.file.Path;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Settings;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.EncodedFile;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
-import io.tidewater.table.parquet.DataFile;
-import java.time.Duration;
-import io.tidewater.table.parquet.EncodedFile;
-import org.apache.parquet.format.FileMetaData;
-import java.io.IOException;
-import java.util.List;
-import io.tidewater.table.parquet.ParquetWriter;
-import io.tidewater.testkit.SeededEnvironment;
-import io.tidewater.base.Settings;
 import io.tidewater.table.schema.TableSchema;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import io.tidewater.testkit.SeededEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class ServedTablesTest {
     private static final List<Column> COLUMNS = List.of(
             new Column(1, "id", ColumnType.of(ColumnType.Kind.UUID), false),
@@ -49,7 +51,8 @@ class ServedTablesTest {
     void aColumnNamedLikeTheFeedsOwnGivesWayThere() throws Exception {
         try (TestCatalog catalog = serving(file())) {
             assertThat(names(catalog.load("t"))).containsExactly("id", "_position");
-            assertThat(names(catalog.load("t$changes"))).containsExactly("id", "_position_", "_position", "_sequence", "_commit_time", "_op");
+            assertThat(names(catalog.load("t$changes")))
+                    .containsExactly("id", "_position_", "_position", "_sequence", "_commit_time", "_op");
         }
     }
 
@@ -72,12 +75,16 @@ class ServedTablesTest {
     }
 
     private Content served(TestCatalog catalog) throws IOException {
-        return new TableDerivation(clock, catalog.store, new Rewrites(1 << 30), catalog.state(), new Relation(1, false), false)
-                .derive(new UUID(1, 1), "s3://bucket/t").files().get("s3://bucket/t/data/0.parquet");
+        return new TableDerivation(
+                        clock, catalog.store, new Rewrites(1 << 30), catalog.state(), new Relation(1, false), false)
+                .derive(new UUID(1, 1), "s3://bucket/t")
+                .files()
+                .get("s3://bucket/t/data/0.parquet");
     }
 
     private TestCatalog serving(EncodedFile file) throws IOException {
-        return new TestCatalog(folder, clock, new Visits(Visits.Patience.DEFAULT, new Allowance(1 << 20)), TABLE, List.of(file));
+        return new TestCatalog(
+                folder, clock, new Visits(Visits.Patience.DEFAULT, new Allowance(1 << 20)), TABLE, List.of(file));
     }
 
     private static List<String> names(TestCatalog.Loaded table) {
@@ -96,14 +103,33 @@ class ServedTablesTest {
     private static EncodedFile withUuidBounds(EncodedFile encoded) throws IOException {
         DataFile file = encoded.unplaced();
         FileMetaData footer = WideDecimalsTest.footer(encoded.bytes());
-        footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().getStatistics().setMin_value(new byte[16]).setMax_value(new byte[16]);
+        footer.getRow_groups()
+                .getFirst()
+                .getColumns()
+                .getFirst()
+                .getMeta_data()
+                .getStatistics()
+                .setMin_value(new byte[16])
+                .setMax_value(new byte[16]);
         int start = file.indexOffset() + file.indexLength();
         var out = new ByteOutput();
         out.write(encoded.bytes(), 0, start);
         Util.writeFileMetaData(footer, out);
         out.writeInt(out.size() - start);
         out.write("PAR1".getBytes(UTF_8));
-        return new EncodedFile(out.toByteArray(), new DataFile("", 0, out.size(), false, file.indexOffset(), file.indexLength(), file.rows(), file.groupBytes(), file.keys(), file.columns()));
+        return new EncodedFile(
+                out.toByteArray(),
+                new DataFile(
+                        "",
+                        0,
+                        out.size(),
+                        false,
+                        file.indexOffset(),
+                        file.indexLength(),
+                        file.rows(),
+                        file.groupBytes(),
+                        file.keys(),
+                        file.columns()));
     }
 
     private static List<Boolean> bounded(byte[] file) throws IOException {

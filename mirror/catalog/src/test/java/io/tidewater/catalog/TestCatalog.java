@@ -1,55 +1,57 @@
 package io.tidewater.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Position;
+import io.tidewater.base.Role;
+import io.tidewater.base.Secret;
+import io.tidewater.log.Chain;
+import io.tidewater.log.ChainWriter;
+import io.tidewater.log.Epoch;
+import io.tidewater.log.LogSlot;
+import io.tidewater.objects.S3Location;
+import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Watermark;
+import io.tidewater.table.parquet.EncodedFile;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Checkpoint;
+import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.Lineage;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Progress;
+import io.tidewater.table.state.Span;
+import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.state.VersionEntry;
+import io.tidewater.table.state.VersionReader;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.MemoryStore;
+import io.tidewater.testkit.TestNodes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import io.tidewater.table.state.Progress;
-import io.tidewater.table.state.Change;
 import java.util.ArrayList;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import io.tidewater.log.Chain;
-import io.tidewater.log.ChainWriter;
-import io.tidewater.table.state.Checkpoint;
-import io.tidewater.base.ClusterConfig;
-import io.tidewater.table.state.Deletes;
-import io.tidewater.table.parquet.EncodedFile;
-import io.tidewater.base.Environment;
-import io.tidewater.log.Epoch;
-import io.tidewater.testkit.FaultyStore;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import io.tidewater.base.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.table.state.Lineage;
 import java.util.List;
-import io.tidewater.log.LogSlot;
 import java.util.Map;
-import io.tidewater.testkit.MemoryStore;
-import io.tidewater.table.state.MirrorState;
-import io.tidewater.base.NodeContext;
 import java.util.Optional;
-import io.tidewater.base.Position;
-import io.tidewater.base.Role;
-import io.tidewater.objects.S3Location;
-import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.table.metalog.SchemaChange;
-import io.tidewater.base.Secret;
-import io.tidewater.table.metalog.Segment;
-import java.net.Socket;
-import io.tidewater.table.state.Span;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.state.TargetFile;
-import io.tidewater.testkit.TestNodes;
-import java.net.URI;
-import io.tidewater.table.state.VersionEntry;
-import io.tidewater.table.state.VersionReader;
-import io.tidewater.table.metalog.Watermark;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** A catalog on a real port, over one table in a store in memory. */
 final class TestCatalog implements AutoCloseable {
     private static final Epoch EPOCH = new Epoch(1);
@@ -57,7 +59,8 @@ final class TestCatalog implements AutoCloseable {
     final FaultyStore store = new FaultyStore(new MemoryStore());
     final NodeContext context;
     private final List<Socket> sockets = new ArrayList<>();
-    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
+    private final HttpServer server =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
     private final HttpClient client = HttpClient.newHttpClient();
     private final S3ObjectStore unusedBucket = new S3ObjectStore(
             S3Location.parse("s3://bucket", List.of(URI.create("http://127.0.0.1:1")), "us-east-1"),
@@ -72,21 +75,33 @@ final class TestCatalog implements AutoCloseable {
         }
     }
 
-    TestCatalog(Path folder, Environment environment, Visits visits, TableSchema table, List<EncodedFile> files) throws IOException {
+    TestCatalog(Path folder, Environment environment, Visits visits, TableSchema table, List<EncodedFile> files)
+            throws IOException {
         ClusterConfig config = ClusterConfig.generate(TestNodes.onLoopback(Role.QUERY, 1, folder), Map.of());
         context = new NodeContext(config, config.nodes().getFirst(), false, environment);
         var one = new Position(1);
-        var span = new Span(new LogSlot(1), new Progress(new LogSlot(1), EPOCH, new Watermark(one, 0, 0), 0),
-                List.of(new SchemaChange.Define(one, table)), List.of());
-        VersionEntry first = VersionEntry.after(MirrorState.EMPTY, "apply", 0, Checkpoint.NONE, List.of(new Change.Compacted(span)));
-        versions = new Chain(store, environment, VersionReader.CHAIN, config.id()).takeOver(Optional.empty(), EPOCH, first.encode()).orElseThrow();
+        var span = new Span(
+                new LogSlot(1),
+                new Progress(new LogSlot(1), EPOCH, new Watermark(one, 0, 0), 0),
+                List.of(new SchemaChange.Define(one, table)),
+                List.of());
+        VersionEntry first =
+                VersionEntry.after(MirrorState.EMPTY, "apply", 0, Checkpoint.NONE, List.of(new Change.Compacted(span)));
+        versions = new Chain(store, environment, VersionReader.CHAIN, config.id())
+                .takeOver(Optional.empty(), EPOCH, first.encode())
+                .orElseThrow();
         state = MirrorState.EMPTY.next(EPOCH, first);
         List<Change> changes = new ArrayList<>(List.of(new Change.Applied(1)));
         for (EncodedFile file : files) {
             String key = "tables/" + changes.size();
             store.create(key, file.bytes());
-            changes.add(new Change.FileAdded(table.id(), new TargetFile(
-                    changes.size(), file.storedAs(key), Deletes.NONE, new Lineage(0, Segment.Kind.INSERTS, one, one, 0, 0))));
+            changes.add(new Change.FileAdded(
+                    table.id(),
+                    new TargetFile(
+                            changes.size(),
+                            file.storedAs(key),
+                            Deletes.NONE,
+                            new Lineage(0, Segment.Kind.INSERTS, one, one, 0, 0))));
         }
         commit(0, changes);
         CatalogServer.start(server, context, store, unusedBucket.readSigner(), () -> state, visits);
@@ -105,7 +120,9 @@ final class TestCatalog implements AutoCloseable {
     Loaded load(String name) throws IOException, InterruptedException {
         String prefix = json("/v1/config").at("/overrides/prefix").asText();
         JsonNode table = json("/v1/%s/namespaces/public/tables/%s".formatted(prefix, name));
-        return new Loaded(table.get("metadata"), table.get("config").get("s3.access-key-id").asText());
+        return new Loaded(
+                table.get("metadata"),
+                table.get("config").get("s3.access-key-id").asText());
     }
 
     HttpResponse<byte[]> download(Loaded table) throws IOException, InterruptedException {
@@ -135,7 +152,11 @@ final class TestCatalog implements AutoCloseable {
 
     private HttpResponse<byte[]> get(String path, String authorization) throws IOException, InterruptedException {
         URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
-        return client.send(HttpRequest.newBuilder(uri).header("Authorization", authorization).build(), HttpResponse.BodyHandlers.ofByteArray());
+        return client.send(
+                HttpRequest.newBuilder(uri)
+                        .header("Authorization", authorization)
+                        .build(),
+                HttpResponse.BodyHandlers.ofByteArray());
     }
 
     @Override

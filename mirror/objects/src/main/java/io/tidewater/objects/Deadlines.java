@@ -1,22 +1,23 @@
 package io.tidewater.objects;
 
 import java.io.FilterInputStream;
-import java.net.SocketTimeoutException;
-import java.util.concurrent.ScheduledExecutorService;
-import software.amazon.awssdk.http.AbortableInputStream;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import software.amazon.awssdk.http.ExecutableHttpRequest;
-import java.util.concurrent.Executors;
-import software.amazon.awssdk.http.HttpExecuteRequest;
-import software.amazon.awssdk.http.HttpExecuteResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Optional;
-import software.amazon.awssdk.http.SdkHttpClient;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import software.amazon.awssdk.http.AbortableInputStream;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
+
 /**
  * Breaks off calls that a socket's timeout never ends: an upload whose peer has stopped reading, and any call that only
  * trickles. A call earns time with each byte that it moves, so its size alone never ends it. Time is counted in ticks,
@@ -80,9 +81,13 @@ final class Deadlines implements SdkHttpClient {
         private volatile boolean overdue;
 
         Call(HttpExecuteRequest request) {
-            uploadBytes = request.httpRequest().firstMatchingHeader("Content-Length").map(Long::parseLong).orElse(0L);
+            uploadBytes = request.httpRequest()
+                    .firstMatchingHeader("Content-Length")
+                    .map(Long::parseLong)
+                    .orElse(0L);
             HttpExecuteRequest.Builder counted = HttpExecuteRequest.builder().request(request.httpRequest());
-            request.contentStreamProvider().ifPresent(body -> counted.contentStreamProvider(() -> new Counted(body.newStream(), () -> {})));
+            request.contentStreamProvider()
+                    .ifPresent(body -> counted.contentStreamProvider(() -> new Counted(body.newStream(), () -> {})));
             prepared = http.prepareRequest(counted.build());
         }
 
@@ -92,8 +97,12 @@ final class Deadlines implements SdkHttpClient {
             Optional<AbortableInputStream> body = Optional.empty();
             try {
                 HttpExecuteResponse reply = prepared.call();
-                body = reply.responseBody().map(in -> AbortableInputStream.create(new Counted(in, () -> calls.remove(this)), this::abort));
-                return HttpExecuteResponse.builder().response(reply.httpResponse()).responseBody(body.orElse(null)).build();
+                body = reply.responseBody()
+                        .map(in -> AbortableInputStream.create(new Counted(in, () -> calls.remove(this)), this::abort));
+                return HttpExecuteResponse.builder()
+                        .response(reply.httpResponse())
+                        .responseBody(body.orElse(null))
+                        .build();
             } catch (IOException | RuntimeException e) {
                 if (overdue) {
                     throw new SocketTimeoutException("The request stood still, after %d bytes".formatted(bytes.get()));

@@ -1,10 +1,10 @@
 package io.tidewater.objects;
 
-import com.google.common.collect.Comparators;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import io.tidewater.base.Outage;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -40,10 +40,10 @@ final class Endpoints implements AutoCloseable {
 
     private static final Duration SILENCE_ALONE = Duration.ofSeconds(15);
     /** A blocked write goes on only once the peer has read a third of the socket's buffer, which can be megabytes. */
-private static final Duration LEAST_STALL = Duration.ofSeconds(10);
+    private static final Duration LEAST_STALL = Duration.ofSeconds(10);
 
-private static final int STALLS_PER_CALL = 6;
-private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final int STALLS_PER_CALL = 6;
+    private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int MAX_CONNECTIONS = 512;
 
     private static final int REMEMBERED_OBJECTS = 32_768;
@@ -81,13 +81,17 @@ private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     Endpoints(S3Location location, AwsCredentialsProvider credentials, @Nullable TrustManager trust, Duration silence) {
         shunNanos = silence.toNanos() * 3 / 2;
         Duration timeout = location.endpoints().size() > 1 ? silence : SILENCE_ALONE;
-Duration stall = Comparators.max(timeout, LEAST_STALL);
-http = new HangUpAfterRefusal(new Deadlines(Apache5HttpClient.builder()
-                .tlsTrustManagersProvider(trust == null ? null : () -> new TrustManager[] {trust})
-                .maxConnections(MAX_CONNECTIONS)
-                .connectionTimeout(CONNECT_TIMEOUT)
-                .expectContinueEnabled(false)
-                .socketTimeout(timeout).build(), stall, stall.multipliedBy(STALLS_PER_CALL)));
+        Duration stall = Comparators.max(timeout, LEAST_STALL);
+        http = new HangUpAfterRefusal(new Deadlines(
+                Apache5HttpClient.builder()
+                        .tlsTrustManagersProvider(trust == null ? null : () -> new TrustManager[] {trust})
+                        .maxConnections(MAX_CONNECTIONS)
+                        .connectionTimeout(CONNECT_TIMEOUT)
+                        .expectContinueEnabled(false)
+                        .socketTimeout(timeout)
+                        .build(),
+                stall,
+                stall.multipliedBy(STALLS_PER_CALL)));
         all = location.endpoints().isEmpty()
                 ? List.of(new Endpoint("", http, via -> client(via, location, null, credentials)))
                 : location.endpoints().stream()

@@ -1,26 +1,28 @@
 package io.tidewater.objects;
 
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import java.time.Duration;
-import io.tidewater.base.Environment;
-import software.amazon.awssdk.http.HttpExecuteRequest;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import java.net.ServerSocket;
-import java.net.Socket;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import org.junit.jupiter.params.provider.ValueSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.Environment;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+
 /** Peers that keep a connection open, and never let its call end. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DeadlinesTest {
@@ -30,10 +32,11 @@ class DeadlinesTest {
                 var store = new S3ObjectStore(
                         S3Location.parse("s3://bucket", List.of(address(deaf), address(deaf)), "us-east-1"),
                         StaticCredentialsProvider.create(AwsBasicCredentials.create("access", "secret")))) {
-            assertThat(store.create("large", new byte[32 << 20])).isInstanceOfSatisfying(CreateResult.Unknown.class, unknown -> {
-                assertThat(unknown.cause()).hasMessageContaining("stood still");
-                assertThat(unknown.cause().permanent()).isFalse();
-            });
+            assertThat(store.create("large", new byte[32 << 20]))
+                    .isInstanceOfSatisfying(CreateResult.Unknown.class, unknown -> {
+                        assertThat(unknown.cause()).hasMessageContaining("stood still");
+                        assertThat(unknown.cause().permanent()).isFalse();
+                    });
         }
     }
 
@@ -44,10 +47,17 @@ class DeadlinesTest {
                 var http = new Deadlines(Apache5HttpClient.create(), Duration.ofDays(1), Duration.ofMillis(500))) {
             Thread.startVirtualThread(() -> trickle(server, head));
             HttpExecuteRequest request = HttpExecuteRequest.builder()
-                    .request(SdkHttpRequest.builder().uri(address(server)).method(SdkHttpMethod.GET).build())
+                    .request(SdkHttpRequest.builder()
+                            .uri(address(server))
+                            .method(SdkHttpMethod.GET)
+                            .build())
                     .build();
 
-            assertThatThrownBy(() -> http.prepareRequest(request).call().responseBody().orElseThrow().readAllBytes())
+            assertThatThrownBy(() -> http.prepareRequest(request)
+                            .call()
+                            .responseBody()
+                            .orElseThrow()
+                            .readAllBytes())
                     .isInstanceOf(IOException.class);
         }
     }

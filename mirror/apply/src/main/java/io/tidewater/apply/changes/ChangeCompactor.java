@@ -1,7 +1,6 @@
 package io.tidewater.apply.changes;
 
 import com.google.common.base.Throwables;
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
@@ -17,11 +16,11 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -81,11 +80,11 @@ public final class ChangeCompactor {
     }
 
     /** Whether a round has yet to be merged. Any thread may ask. */
-public boolean isMerging() {
-return rounds.stream().anyMatch(round -> round.merged().state() != Future.State.SUCCESS);
-}
+    public boolean isMerging() {
+        return rounds.stream().anyMatch(round -> round.merged().state() != Future.State.SUCCESS);
+    }
 
-/** Starts the rounds that are due, publishes those that are ready, and returns how long to wait before the next step. */
+    /** Starts the rounds that are due, publishes those that are ready, and returns how long to wait before the next step. */
     public Duration step() {
         schedule.poll();
         while (start(schedule.due())) {
@@ -155,7 +154,7 @@ return rounds.stream().anyMatch(round -> round.merged().state() != Future.State.
                 .filter(round -> round.merged().isCompletedExceptionally())
                 .toList();
         failed.forEach(round -> Throwables.throwIfInstanceOf(round.merged().exceptionNow(), Error.class));
-for (Round round : failed) {
+        for (Round round : failed) {
             round.staging().close();
             rounds.set(rounds.indexOf(round), launch(round.work(), round.failures() + 1));
         }

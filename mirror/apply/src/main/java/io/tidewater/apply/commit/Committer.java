@@ -72,9 +72,11 @@ public final class Committer {
     }
 
     /** Writes no further entry, so that another node takes over. */
-public void resign() { leads = false; }
+    public void resign() {
+        leads = false;
+    }
 
-/** Why the entry in hand is waiting, if it is. */
+    /** Why the entry in hand is waiting, if it is. */
     public Optional<String> trouble() {
         return writer.trouble();
     }

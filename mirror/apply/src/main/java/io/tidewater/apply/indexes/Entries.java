@@ -3,10 +3,11 @@ package io.tidewater.apply.indexes;
 import com.google.common.collect.AbstractIterator;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.table.vector.RowBlock;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The size of an index's entries, with every string written out. */
 final class Entries {
     /** A file with a longer entry is left out of the index. */
@@ -15,11 +16,11 @@ final class Entries {
     private Entries() {}
 
     static long bytes(RowBlock entries, int from, int to) {
-return (long) Long.BYTES * entries.columns().size() * (to - from) + stringBytes(entries, from, to);
-}
+        return (long) Long.BYTES * entries.columns().size() * (to - from) + stringBytes(entries, from, to);
+    }
 
-static long stringBytes(RowBlock entries, int from, int to) {
-long total = 0;
+    static long stringBytes(RowBlock entries, int from, int to) {
+        long total = 0;
         for (ColumnVector column : entries.columns()) {
             total += column instanceof BytesVector strings ? strings.valueBytes(from, to) : 0;
         }

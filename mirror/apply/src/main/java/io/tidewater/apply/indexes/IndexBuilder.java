@@ -1,9 +1,5 @@
 package io.tidewater.apply.indexes;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.tidewater.table.index.IndexPages;
-import java.util.Set;
-import io.tidewater.apply.work.Turn;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -12,8 +8,10 @@ import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Tiers;
+import io.tidewater.apply.work.Turn;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.Change;
@@ -31,6 +29,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -64,15 +64,15 @@ public final class IndexBuilder {
     private final Committer committer;
     private final DeleteVectors vectors;
     private final Purge purge;
-private final Turn heavyFiles;
-/** The files that an index leaves out, and that queries scan. A new committer finds them again. */
-private final Set<Refusal> refusals = ConcurrentHashMap.newKeySet();
+    private final Turn heavyFiles;
+    /** The files that an index leaves out, and that queries scan. A new committer finds them again. */
+    private final Set<Refusal> refusals = ConcurrentHashMap.newKeySet();
 
-private record Refusal(int tableId, long indexId, long fileId) {}
+    private record Refusal(int tableId, long indexId, long fileId) {}
 
     public IndexBuilder(Workbench bench, Committer committer, DeleteVectors vectors, Purge purge) {
         this.purge = purge;
-heavyFiles = new Turn(bench);
+        heavyFiles = new Turn(bench);
         this.bench = bench;
         this.committer = committer;
         this.vectors = vectors;
@@ -80,8 +80,9 @@ heavyFiles = new Turn(bench);
 
     /** Writes a few runs for files that have none, and returns whether there were any. One thread at a time calls it. */
     public boolean coverFiles() {
-MirrorState state = committer.state();
-refusals.removeIf(it -> !state.tables().containsKey(it.tableId()) || !state.table(it.tableId()).files().containsKey(it.fileId()));
+        MirrorState state = committer.state();
+        refusals.removeIf(it -> !state.tables().containsKey(it.tableId())
+                || !state.table(it.tableId()).files().containsKey(it.fileId()));
         return runSome(
                 1.25,
                 TASKS_PER_THREAD,
@@ -101,11 +102,19 @@ refusals.removeIf(it -> !state.tables().containsKey(it.tableId()) || !state.tabl
         List<Batch> batches = table.indexes().values().stream()
                 .filter(index -> index.definition().fits(table.schema()))
                 .flatMap(index -> batchesOf(index, numbered).stream().map(batch -> new Batch(index, batch)))
-.filter(batch -> !isHeavy(table, batch.index, batch.files))
+                .filter(batch -> !isHeavy(table, batch.index, batch.files))
                 .toList();
-        List<Change.IndexRunAdded> runs = bench.computeAside(batches, Math.ceilDiv(bench.limits().parallelism(), 2),
-batch -> new IndexRunWriter(bench, staging::nextKey, table.schema(), batch.index.definition()).index(batch.files, vectors).run()
-.map(run -> new Change.IndexRunAdded(table.id(), batch.index.id(), run))).stream().flatMap(Optional::stream).toList();
+        List<Change.IndexRunAdded> runs = bench
+                .computeAside(
+                        batches,
+                        Math.ceilDiv(bench.limits().parallelism(), 2),
+                        batch -> new IndexRunWriter(bench, staging::nextKey, table.schema(), batch.index.definition())
+                                .index(batch.files, vectors)
+                                .run()
+                                .map(run -> new Change.IndexRunAdded(table.id(), batch.index.id(), run)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
         return (now, changes) -> {
             Map<Long, Long> ids = new HashMap<>();
             for (Change change : changes) {
@@ -165,7 +174,9 @@ batch -> new IndexRunWriter(bench, staging::nextKey, table.schema(), batch.index
     }
 
     private List<List<TargetFile>> batches(TableState table, TableIndex index) {
-        List<TargetFile> files = index.uncovered(table).stream().filter(file -> !refusals.contains(new Refusal(table.id(), index.id(), file.id()))).toList();
+        List<TargetFile> files = index.uncovered(table).stream()
+                .filter(file -> !refusals.contains(new Refusal(table.id(), index.id(), file.id())))
+                .toList();
         long rows = files.stream().mapToLong(TargetFile::liveRows).sum();
         if (rows < Math.min(UNCOVERED_ROWS, table.liveRows() / UNCOVERED_SHARE)) {
             return List.of();
@@ -207,14 +218,18 @@ batch -> new IndexRunWriter(bench, staging::nextKey, table.schema(), batch.index
     }
 
     private boolean isHeavy(TableState table, TableIndex index, List<TargetFile> files) {
-return holdsStrings(table, index) && files.stream().anyMatch(file -> file.file().groupBytes() > bench.limits().lightGroupBytes());
-}
+        return holdsStrings(table, index)
+                && files.stream()
+                        .anyMatch(file ->
+                                file.file().groupBytes() > bench.limits().lightGroupBytes());
+    }
 
-private static boolean holdsStrings(TableState table, TableIndex index) {
-return index.definition().heldColumns(table.schema()).stream().anyMatch(column -> !column.type().isLong());
-}
+    private static boolean holdsStrings(TableState table, TableIndex index) {
+        return index.definition().heldColumns(table.schema()).stream()
+                .anyMatch(column -> !column.type().isLong());
+    }
 
-private static boolean hasLostFiles(TableState table, IndexRun run) {
+    private static boolean hasLostFiles(TableState table, IndexRun run) {
         return !table.files().keySet().containsAll(run.fileIds());
     }
 
@@ -233,13 +248,18 @@ private static boolean hasLostFiles(TableState table, IndexRun run) {
     private void cover(TableState table, TableIndex index, List<TargetFile> files) {
         try {
             write(table, index, List.of(), writer -> {
-IndexRunWriter.Outcome outcome = isHeavy(table, index, files) ? heavyFiles.take(() -> writer.index(files, vectors)) : writer.index(files, vectors);
-for (long file : outcome.refused()) {
-LOG.info("An index on {} leaves out file {}, whose values are too long", table.schema().name(), file);
-refusals.add(new Refusal(table.id(), index.id(), file));
-}
-return outcome.run();
-});
+                IndexRunWriter.Outcome outcome = isHeavy(table, index, files)
+                        ? heavyFiles.take(() -> writer.index(files, vectors))
+                        : writer.index(files, vectors);
+                for (long file : outcome.refused()) {
+                    LOG.info(
+                            "An index on {} leaves out file {}, whose values are too long",
+                            table.schema().name(),
+                            file);
+                    refusals.add(new Refusal(table.id(), index.id(), file));
+                }
+                return outcome.run();
+            });
         } catch (MissingFileException e) {
             // Compaction and cleanup may overtake a slow build, which then starts again from the files that there are.
             TableState now = committer.state().tables().get(table.id());
@@ -251,11 +271,14 @@ return outcome.run();
     }
 
     private void merge(TableState table, TableIndex index, List<IndexRun> runs) {
-List<IndexRun> unbounded = runs.stream().filter(run -> holdsStrings(table, index) && !run.parts().stream().allMatch(IndexPages::hasBoundedPages)).toList();
-if (!unbounded.isEmpty()) {
-replace(table, index, unbounded, Optional.empty()); // Their files are indexed again.
-return;
-}
+        List<IndexRun> unbounded = runs.stream()
+                .filter(run ->
+                        holdsStrings(table, index) && !run.parts().stream().allMatch(IndexPages::hasBoundedPages))
+                .toList();
+        if (!unbounded.isEmpty()) {
+            replace(table, index, unbounded, Optional.empty()); // Their files are indexed again.
+            return;
+        }
         List<Long> fileIds = runs.stream()
                 .flatMap(run -> run.fileIds().stream())
                 .filter(table.files()::containsKey)

@@ -1,9 +1,5 @@
 package io.tidewater.apply.indexes;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -34,11 +30,15 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,16 +46,16 @@ import java.util.stream.Stream;
 /** Writes runs of one index, from target files or from other runs. It holds about half of a task's memory. */
 public final class IndexRunWriter {
     /** What reading some files gave: their run, or else the ids of those that hold values too long for an index. */
-public record Outcome(Optional<IndexRun> run, List<Long> refused) {}
+    public record Outcome(Optional<IndexRun> run, List<Long> refused) {}
 
-/** A lookup fetches and decodes a whole page. */
+    /** A lookup fetches and decodes a whole page. */
     private static final int MOST_PAGE_ROWS = 8192;
 
     private static final int MOST_PAGE_BYTES = 256 << 10;
     /** A merge holds the directory of one part of each run. */
-private static final int MOST_PART_PAGES = 1024;
+    private static final int MOST_PART_PAGES = 1024;
 
-private static final int LEAST_PAGE_ROWS = 8;
+    private static final int LEAST_PAGE_ROWS = 8;
     private static final int MOST_RANGE_BYTES = 4 << 20;
     private static final int UPLOADS_AT_ONCE = 5;
 
@@ -82,45 +82,58 @@ private static final int LEAST_PAGE_ROWS = 8;
 
     /** The files are in the order of their ids. */
     public Outcome index(List<TargetFile> files, DeleteVectors vectors) {
-Inputs inputs = new Inputs(bench, files.stream().map(TargetFile::file));
-Sorter sorter = new Sorter();
-List<Long> refused = new ArrayList<>();
-for (int place = 0; place < files.size(); place++) {
-TargetFile file = files.get(place);
-if (!readEntries(place, inputs.open(file.file()), vectors.mask(file.deletes()), refused.isEmpty() ? sorter::add : _ -> {})) {
-refused.add(file.id());
-}
-}
-return new Outcome(refused.isEmpty() ? Optional.of(new IndexRun(Lists.transform(files, TargetFile::id), sorter.finish())) : Optional.empty(), refused);
-}
+        Inputs inputs = new Inputs(bench, files.stream().map(TargetFile::file));
+        Sorter sorter = new Sorter();
+        List<Long> refused = new ArrayList<>();
+        for (int place = 0; place < files.size(); place++) {
+            TargetFile file = files.get(place);
+            if (!readEntries(
+                    place,
+                    inputs.open(file.file()),
+                    vectors.mask(file.deletes()),
+                    refused.isEmpty() ? sorter::add : _ -> {})) {
+                refused.add(file.id());
+            }
+        }
+        return new Outcome(
+                refused.isEmpty()
+                        ? Optional.of(new IndexRun(Lists.transform(files, TargetFile::id), sorter.finish()))
+                        : Optional.empty(),
+                refused);
+    }
 
-/** Returns false as soon as it meets values that are too long, before they take memory. */
-private boolean readEntries(int place, ParquetReader reader, Mask deleted, Consumer<RowBlock> sink) {
-long most = bench.limits().indexedGroupBytes();
-List<Column> strings = held.stream().filter(column -> !column.type().isLong()).toList();
-if (reader.index().rowGroups().stream().anyMatch(group -> storedBytes(group, strings) > most)) {
-return false;
-}
-for (List<RowGroup> groups : Tiers.within(bench.limits().taskBytes() / 8, reader.index().rowGroups(), group -> storedBytes(group, held))) {
-ByteSource source = fetchHeld(reader, groups);
-for (RowGroup group : groups) {
-if (strings.stream().mapToLong(column -> group.decodedBytes(source, column)).sum() > most) {
-return false;
-}
-RowBlock entries = entries(place, source, group, deleted);
-if (!strings.isEmpty() && Entries.anyIsTooLong(entries)) {
-return false;
-}
-sink.accept(entries);
-letOthersRun();
-}
-}
-return true;
-}
+    /** Returns false as soon as it meets values that are too long, before they take memory. */
+    private boolean readEntries(int place, ParquetReader reader, Mask deleted, Consumer<RowBlock> sink) {
+        long most = bench.limits().indexedGroupBytes();
+        List<Column> strings =
+                held.stream().filter(column -> !column.type().isLong()).toList();
+        if (reader.index().rowGroups().stream().anyMatch(group -> storedBytes(group, strings) > most)) {
+            return false;
+        }
+        for (List<RowGroup> groups : Tiers.within(
+                bench.limits().taskBytes() / 8, reader.index().rowGroups(), group -> storedBytes(group, held))) {
+            ByteSource source = fetchHeld(reader, groups);
+            for (RowGroup group : groups) {
+                if (strings.stream()
+                                .mapToLong(column -> group.decodedBytes(source, column))
+                                .sum()
+                        > most) {
+                    return false;
+                }
+                RowBlock entries = entries(place, source, group, deleted);
+                if (!strings.isEmpty() && Entries.anyIsTooLong(entries)) {
+                    return false;
+                }
+                sink.accept(entries);
+                letOthersRun();
+            }
+        }
+        return true;
+    }
 
-private static long storedBytes(RowGroup group, List<Column> columns) {
-return group.chunks(columns).stream().mapToLong(ColumnChunk::length).sum();
-}
+    private static long storedBytes(RowGroup group, List<Column> columns) {
+        return group.chunks(columns).stream().mapToLong(ColumnChunk::length).sum();
+    }
 
     /** Keeps the entries of these files, whose ids ascend. */
     public IndexRun merge(List<IndexRun> runs, List<Long> fileIds) {
@@ -192,22 +205,27 @@ return group.chunks(columns).stream().mapToLong(ColumnChunk::length).sum();
         List<DataFile> parts = new ArrayList<>();
         IndexPages part = new IndexPages(indexed);
         ParquetWriter page = newPage();
-long pageBytes = 0;
-for (KeyMerge merge = new KeyMerge(order::keys, sorted); merge.hasNext(); ) {
-RowPicks rows = requireNonNull(merge.next()).rows();
-for (int from = 0, to = 0; from < rows.size(); from = to) {
-for (int end = Math.min(rows.size(), from + pageRows - page.rows()); to < end && pageBytes < MOST_PAGE_BYTES; to++) {
-int row = rows.rowOf()[to];
-pageBytes += Entries.stringBytes(rows.blocks().get(rows.blockOf()[to]), row, row + 1);
-}
-page.append(new RowPicks(rows.blocks(), Arrays.copyOfRange(rows.blockOf(), from, to), Arrays.copyOfRange(rows.rowOf(), from, to)));
-if (page.rows() == pageRows || pageBytes >= MOST_PAGE_BYTES) {
-part.add(page.finish());
-page = newPage();
-pageBytes = 0;
-letOthersRun();
-}
-if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
+        long pageBytes = 0;
+        for (KeyMerge merge = new KeyMerge(order::keys, sorted); merge.hasNext(); ) {
+            RowPicks rows = requireNonNull(merge.next()).rows();
+            for (int from = 0, to = 0; from < rows.size(); from = to) {
+                for (int end = Math.min(rows.size(), from + pageRows - page.rows());
+                        to < end && pageBytes < MOST_PAGE_BYTES;
+                        to++) {
+                    int row = rows.rowOf()[to];
+                    pageBytes += Entries.stringBytes(rows.blocks().get(rows.blockOf()[to]), row, row + 1);
+                }
+                page.append(new RowPicks(
+                        rows.blocks(),
+                        Arrays.copyOfRange(rows.blockOf(), from, to),
+                        Arrays.copyOfRange(rows.rowOf(), from, to)));
+                if (page.rows() == pageRows || pageBytes >= MOST_PAGE_BYTES) {
+                    part.add(page.finish());
+                    page = newPage();
+                    pageBytes = 0;
+                    letOthersRun();
+                }
+                if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PART_PAGES) {
                     parts.add(uploads.get(parts.size() % UPLOADS_AT_ONCE).add(part.finish()));
                     part = new IndexPages(indexed);
                 }
@@ -233,19 +251,22 @@ if (part.size() >= bench.limits().fileBytes() / 4 || part.pageCount() == MOST_PA
         private final List<RowBlock> unsorted = new ArrayList<>();
         private final List<Iterator<RowBlock>> pieces = new ArrayList<>();
         private final long pieceBytes = Math.min(MOST_PIECE_BYTES, capacity / 8);
-private final Deque<List<DataFile>> spilled = new ArrayDeque<>();
-private long unsortedBytes;
-private long piecesBytes;
+        private final Deque<List<DataFile>> spilled = new ArrayDeque<>();
+        private long unsortedBytes;
+        private long piecesBytes;
 
-void add(RowBlock entries) {
-Entries.sliced(entries, entries.size(), pieceBytes).forEachRemaining(this::addSlice);
-}
+        void add(RowBlock entries) {
+            Entries.sliced(entries, entries.size(), pieceBytes).forEachRemaining(this::addSlice);
+        }
 
-private void addSlice(RowBlock entries) {
-unsorted.add(entries);
-unsortedBytes += Entries.bytes(entries);
-if (unsortedBytes >= pieceBytes) { sortPiece(); }
-if (piecesBytes >= capacity) { spilled.add(write(pieces));
+        private void addSlice(RowBlock entries) {
+            unsorted.add(entries);
+            unsortedBytes += Entries.bytes(entries);
+            if (unsortedBytes >= pieceBytes) {
+                sortPiece();
+            }
+            if (piecesBytes >= capacity) {
+                spilled.add(write(pieces));
                 pieces.clear();
                 piecesBytes = 0;
             }
@@ -256,17 +277,19 @@ if (piecesBytes >= capacity) { spilled.add(write(pieces));
                 sortPiece();
             }
             while (spilled.size() > PageStream.MOST_AT_ONCE) {
-spilled.add(write(readSpilled()));
-}
-pieces.addAll(readSpilled());
-return write(pieces);
-}
+                spilled.add(write(readSpilled()));
+            }
+            pieces.addAll(readSpilled());
+            return write(pieces);
+        }
 
-private List<Iterator<RowBlock>> readSpilled() {
-List<Iterator<RowBlock>> streams = new ArrayList<>();
-while (!spilled.isEmpty() && streams.size() < PageStream.MOST_AT_ONCE) { streams.add(read(spilled.remove())); }
-return streams;
-}
+        private List<Iterator<RowBlock>> readSpilled() {
+            List<Iterator<RowBlock>> streams = new ArrayList<>();
+            while (!spilled.isEmpty() && streams.size() < PageStream.MOST_AT_ONCE) {
+                streams.add(read(spilled.remove()));
+            }
+            return streams;
+        }
 
         private void sortPiece() {
             RowBlock piece = RowBlock.concat(unsorted);
@@ -275,7 +298,7 @@ return streams;
             if (piece.size() > 0) {
                 RowBlock sorted = piece.take(KeyOrder.sort(order.keys(piece)));
                 piecesBytes += Entries.bytes(sorted);
-pieces.add(Entries.sliced(sorted, pageRows, MOST_PAGE_BYTES));
+                pieces.add(Entries.sliced(sorted, pageRows, MOST_PAGE_BYTES));
             }
         }
     }

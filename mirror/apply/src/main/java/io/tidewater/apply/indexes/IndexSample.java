@@ -41,12 +41,16 @@ record IndexSample(long tableRows, RowGroup group, ByteSource source, Column col
     }
 
     /** False too if the values take more than so many bytes. */
-boolean isSelective(long mostBytes) {
-List<ColumnChunk> chunks = group.chunks(List.of(column));
-if (chunks.stream().anyMatch(chunk -> chunk.length() > mostBytes)) { return false; }
-ByteSource fetched = source.gathered(chunks);
-if (group.decodedBytes(fetched, column) > mostBytes) { return false; }
-ColumnVector values = group.read(fetched, column);
+    boolean isSelective(long mostBytes) {
+        List<ColumnChunk> chunks = group.chunks(List.of(column));
+        if (chunks.stream().anyMatch(chunk -> chunk.length() > mostBytes)) {
+            return false;
+        }
+        ByteSource fetched = source.gathered(chunks);
+        if (group.decodedBytes(fetched, column) > mostBytes) {
+            return false;
+        }
+        ColumnVector values = group.read(fetched, column);
         long distinct = IntStream.range(0, values.size())
                 .mapToObj(values::value)
                 .filter(Objects::nonNull)

@@ -41,12 +41,16 @@ public record Limits(
     }
 
     /** An index leaves out a file if the strings that it would hold of one row group take more. */
-public long indexedGroupBytes() { return Math.max(4 * MB, taskBytes / 3); }
+    public long indexedGroupBytes() {
+        return Math.max(4 * MB, taskBytes / 3);
+    }
 
-/** Only one index at a time reads files with row groups larger than this. */
-public long lightGroupBytes() { return Math.max(4 * MB, taskBytes / 8); }
+    /** Only one index at a time reads files with row groups larger than this. */
+    public long lightGroupBytes() {
+        return Math.max(4 * MB, taskBytes / 8);
+    }
 
-/** The rows of a round while the mirror catches up: about a second's work for one core. */
+    /** The rows of a round while the mirror catches up: about a second's work for one core. */
     public long sliceRows() {
         return Math.ceilDiv(roundRows, 24);
     }

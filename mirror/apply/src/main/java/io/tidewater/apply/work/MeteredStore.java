@@ -2,12 +2,13 @@ package io.tidewater.apply.work;
 
 import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.objects.CreateResult;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import io.tidewater.table.metalog.Metalog;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.Metalog;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+
 /** Counts the reads and writes of rows that have succeeded, which tells slow work from none. */
 public final class MeteredStore implements ObjectStore {
     private final ObjectStore store;

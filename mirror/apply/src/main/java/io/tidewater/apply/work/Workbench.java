@@ -122,9 +122,11 @@ public final class Workbench {
                         results.get(i).complete(task.apply(items.get(i)));
                         continue;
                     }
-                } catch (RuntimeException e) { failure.compareAndSet(null, e); } catch (Error e) {
-failure.set(e); // It must end the thread, even after a failure that would only be retried.
-}
+                } catch (RuntimeException e) {
+                    failure.compareAndSet(null, e);
+                } catch (Error e) {
+                    failure.set(e); // It must end the thread, even after a failure that would only be retried.
+                }
                 results.get(i).completeExceptionally(requireNonNull(failure.get()));
             }
         };
@@ -133,7 +135,7 @@ failure.set(e); // It must end the thread, even after a failure that would only 
         }
         worker.run();
         join(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).handle((_, _) -> ""));
-Optional.ofNullable(failure.get()).ifPresent(Throwables::throwIfUnchecked);
+        Optional.ofNullable(failure.get()).ifPresent(Throwables::throwIfUnchecked);
         return results.stream().map(CompletableFuture::join).toList();
     }
 }

@@ -91,7 +91,10 @@ final class RandomIndexes {
                         .filter(_ -> random.nextInt(4) > 0)
                         .toList();
                 if (!files.isEmpty()) {
-                    changes.add(new Change.IndexRunAdded(table.id(), index.id(), writer.index(files, vectors).run().orElseThrow()));
+                    changes.add(new Change.IndexRunAdded(
+                            table.id(),
+                            index.id(),
+                            writer.index(files, vectors).run().orElseThrow()));
                 }
             }
         }

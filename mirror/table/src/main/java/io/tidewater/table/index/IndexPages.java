@@ -45,9 +45,11 @@ public final class IndexPages {
     }
 
     /** False for a part by 0.3.0, whose pages of strings can be of any size once decoded. */
-public static boolean hasBoundedPages(DataFile part) { return part.groupBytes() > 0; }
+    public static boolean hasBoundedPages(DataFile part) {
+        return part.groupBytes() > 0;
+    }
 
-/** The pages that a part's directory lists, each with the statistics of the indexed column alone. */
+    /** The pages that a part's directory lists, each with the statistics of the indexed column alone. */
     public static List<DataFile> pages(DataFile part, byte[] directory) {
         ByteInput in = ByteInput.ofChecksummed("The directory of an index in " + part.object(), directory);
         return in.readList(() -> {
@@ -61,16 +63,24 @@ public static boolean hasBoundedPages(DataFile part) { return part.groupBytes() 
         return ParquetReader.open(page, ByteSource.of(bytes, start)).readAll(columns);
     }
 
-    public int pageCount() { return pages.size(); }
+    public int pageCount() {
+        return pages.size();
+    }
 
-public int size() {
+    public int size() {
         return bytes.size();
     }
 
     public void add(EncodedFile page) {
         DataFile file = page.unplaced();
         pages.add(describe(
-                bytes.size(), file.length(), file.indexOffset(), file.indexLength(), file.rows(), file.groupBytes(), file.stats(indexed)));
+                bytes.size(),
+                file.length(),
+                file.indexOffset(),
+                file.indexLength(),
+                file.rows(),
+                file.groupBytes(),
+                file.stats(indexed)));
         bytes.write(page.bytes());
     }
 
@@ -86,11 +96,20 @@ public int size() {
                 .orElseThrow();
         int rows = pages.stream().mapToInt(DataFile::rows).sum();
         return new EncodedFile(
-                bytes.toByteArray(), describe(0, bytes.size(), start, bytes.size() - start, rows, pages.stream().mapToInt(DataFile::groupBytes).max().orElseThrow(), values));
+                bytes.toByteArray(),
+                describe(
+                        0,
+                        bytes.size(),
+                        start,
+                        bytes.size() - start,
+                        rows,
+                        pages.stream().mapToInt(DataFile::groupBytes).max().orElseThrow(),
+                        values));
     }
 
     private static DataFile describe(
             int offset, int length, int indexOffset, int indexLength, int rows, int groupBytes, ColumnStats values) {
-        return new DataFile("", offset, length, false, indexOffset, indexLength, rows, groupBytes, NO_KEYS, List.of(values));
+        return new DataFile(
+                "", offset, length, false, indexOffset, indexLength, rows, groupBytes, NO_KEYS, List.of(values));
     }
 }

@@ -28,7 +28,8 @@ final class ChunkDecoder {
         this.in = new ByteInput(name, bytes);
     }
 
-    static ColumnVector decode(ColumnChunk chunk, byte[] bytes, int rows, Column column) { ChunkDecoder decoder = checked(chunk, bytes, column);
+    static ColumnVector decode(ColumnChunk chunk, byte[] bytes, int rows, Column column) {
+        ChunkDecoder decoder = checked(chunk, bytes, column);
         if (chunk.stats().nullCount() == rows) {
             return ColumnVector.repeat(column.type(), null, rows);
         }
@@ -37,24 +38,26 @@ final class ChunkDecoder {
     }
 
     /** The size of its pages once decompressed, from their headers alone. */
-static long pageBytes(ColumnChunk chunk, byte[] bytes, Column column) {
-ChunkDecoder decoder = checked(chunk, bytes, column);
-long total = 0;
-while (decoder.in.remaining() > 0) {
-PageHeader header = decoder.readHeader();
-decoder.in.skip(header.getCompressed_page_size());
-total += header.getUncompressed_page_size();
-}
-return total;
-}
+    static long pageBytes(ColumnChunk chunk, byte[] bytes, Column column) {
+        ChunkDecoder decoder = checked(chunk, bytes, column);
+        long total = 0;
+        while (decoder.in.remaining() > 0) {
+            PageHeader header = decoder.readHeader();
+            decoder.in.skip(header.getCompressed_page_size());
+            total += header.getUncompressed_page_size();
+        }
+        return total;
+    }
 
-private static ChunkDecoder checked(ColumnChunk chunk, byte[] bytes, Column column) {
-ChunkDecoder decoder = new ChunkDecoder(chunk, bytes, column);
-decoder.in.check(bytes.length == chunk.length() && ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(), "its checksum does not match");
-return decoder;
-}
+    private static ChunkDecoder checked(ColumnChunk chunk, byte[] bytes, Column column) {
+        ChunkDecoder decoder = new ChunkDecoder(chunk, bytes, column);
+        decoder.in.check(
+                bytes.length == chunk.length() && ByteOutput.checksum(bytes, 0, bytes.length) == chunk.checksum(),
+                "its checksum does not match");
+        return decoder;
+    }
 
-private ColumnVector readPages(int rows) {
+    private ColumnVector readPages(int rows) {
         PageHeader header = readHeader();
         ColumnVector dictionary = null;
         if (header.isSetDictionary_page_header()) {

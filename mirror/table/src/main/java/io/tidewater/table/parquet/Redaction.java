@@ -1,8 +1,5 @@
 package io.tidewater.table.parquet;
 
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Statistics;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,7 +7,10 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 
 /**
@@ -29,7 +29,7 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail, 
         int footerOffset = file.indexOffset() + file.indexLength();
         ByteSource fetched = source.fetched(file.indexOffset(), file.length() - file.indexOffset());
         byte[] stored = fetched.read(footerOffset, file.length() - TRAILER_BYTES - footerOffset);
-byte[] footer = withoutBounds(stored, columnIds);
+        byte[] footer = withoutBounds(stored, columnIds);
         byte[] tail = new byte[file.length() - file.indexOffset()];
         // A reader stops at the footer's own end, and ignores the zeros that make up its length.
         System.arraycopy(footer, 0, tail, file.indexLength(), footer.length);
@@ -44,7 +44,9 @@ byte[] footer = withoutBounds(stored, columnIds);
                         .flatMap(group -> group.chunks().stream())
                         .filter(chunk -> !columnIds.contains(chunk.stats().columnId()))
                         .toList(),
-                file.indexOffset(), tail, !Arrays.equals(footer, stored));
+                file.indexOffset(),
+                tail,
+                !Arrays.equals(footer, stored));
     }
 
     /** Changes, in place, bytes that were read from an offset of the file. */
@@ -68,14 +70,15 @@ byte[] footer = withoutBounds(stored, columnIds);
             FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer));
             for (int column = 0; column < metadata.getSchemaSize() - 1; column++) {
                 SchemaElement field = metadata.getSchema().get(column + 1);
-for (var group : metadata.getRow_groups()) {
-ColumnMetaData chunk = group.getColumns().get(column).getMeta_data();
-if (!keptIds.contains(field.getField_id())) {
-chunk.unsetStatistics();
-} else if (!StandardFooter.mayHaveBounds(field)) {
-chunk.setStatistics(new Statistics().setNull_count(chunk.getStatistics().getNull_count()));
-}
-}
+                for (var group : metadata.getRow_groups()) {
+                    ColumnMetaData chunk = group.getColumns().get(column).getMeta_data();
+                    if (!keptIds.contains(field.getField_id())) {
+                        chunk.unsetStatistics();
+                    } else if (!StandardFooter.mayHaveBounds(field)) {
+                        chunk.setStatistics(new Statistics()
+                                .setNull_count(chunk.getStatistics().getNull_count()));
+                    }
+                }
             }
             var out = new ByteArrayOutputStream();
             Util.writeFileMetaData(metadata, out);

@@ -52,12 +52,14 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     }
 
     /** About the heap that the column's strings take once read. It reads the chunk, and decodes nothing. */
-public long decodedBytes(ByteSource source, Column column) {
-ColumnChunk chunk = chunk(column.id());
-return chunk == null || column.type().isLong() ? 0 : ChunkDecoder.pageBytes(chunk, source.read(chunk.offset(), chunk.length()), column);
-}
+    public long decodedBytes(ByteSource source, Column column) {
+        ColumnChunk chunk = chunk(column.id());
+        return chunk == null || column.type().isLong()
+                ? 0
+                : ChunkDecoder.pageBytes(chunk, source.read(chunk.offset(), chunk.length()), column);
+    }
 
-/** Those of the columns that the file has. */
+    /** Those of the columns that the file has. */
     public List<ColumnChunk> chunks(List<Column> columns) {
         return columns.stream()
                 .map(column -> chunk(column.id()))

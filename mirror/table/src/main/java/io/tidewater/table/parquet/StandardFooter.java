@@ -1,6 +1,5 @@
 package io.tidewater.table.parquet;
 
-import java.util.UUID;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.CompressionCodec;
@@ -134,10 +134,13 @@ final class StandardFooter {
             metadata.addToEncoding_stats(new PageEncodingStats(PageType.DICTIONARY_PAGE, Encoding.PLAIN, 1));
         }
         metadata.addToEncoding_stats(new PageEncodingStats(PageType.DATA_PAGE, written.encoding(), 1));
-        return metadata.setStatistics(describe(field, chunk.stats(), chunk.type())); }
+        return metadata.setStatistics(describe(field, chunk.stats(), chunk.type()));
+    }
 
-/** Iceberg's Java reader compares the bounds of UUIDs as signed numbers, and so skips row groups that match. */
-static boolean mayHaveBounds(SchemaElement field) { return !(field.isSetLogicalType() && field.getLogicalType().isSetUUID()); }
+    /** Iceberg's Java reader compares the bounds of UUIDs as signed numbers, and so skips row groups that match. */
+    static boolean mayHaveBounds(SchemaElement field) {
+        return !(field.isSetLogicalType() && field.getLogicalType().isSetUUID());
+    }
 
     private static Statistics describe(SchemaElement field, ColumnStats stats, PhysicalType type) {
         Statistics statistics = new Statistics().setNull_count(stats.nullCount());
