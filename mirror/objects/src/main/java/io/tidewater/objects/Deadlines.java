@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,7 +65,7 @@ final class Deadlines implements SdkHttpClient {
 
     private void tick() {
         now.incrementAndGet();
-        for (Call call : calls) {
+        for (Call call : List.copyOf(calls)) {
             if (call.isOverdue() && calls.remove(call)) {
                 call.overdue = true;
                 Thread.startVirtualThread(call::abort); // Closing a connection can block.
@@ -98,7 +99,7 @@ final class Deadlines implements SdkHttpClient {
             try {
                 HttpExecuteResponse reply = prepared.call();
                 body = reply.responseBody()
-                        .map(in -> AbortableInputStream.create(new Counted(in, () -> calls.remove(this)), this::abort));
+                        .map(in -> AbortableInputStream.create(new Counted(in, () -> calls.remove(this)), this));
                 return HttpExecuteResponse.builder()
                         .response(reply.httpResponse())
                         .responseBody(body.orElse(null))
