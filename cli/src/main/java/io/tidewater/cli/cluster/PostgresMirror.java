@@ -1,5 +1,10 @@
 package io.tidewater.cli.cluster;
 
+import io.tidewater.postgres.database.IncludedTables;
+import io.tidewater.postgres.database.OtherMirror;
+import io.tidewater.postgres.SlotClaim;
+import io.tidewater.objects.ObjectStore;
+import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -19,7 +24,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** What the commands do beyond the usual when a cluster mirrors a real PostgreSQL. */
 public final class PostgresMirror {
@@ -38,10 +42,12 @@ public final class PostgresMirror {
         List<String> plan = Readiness.check(config);
         System.out.printf("In %s, Tidewater:%n", Database.of(config));
         plan.forEach(line -> System.out.println("  - " + line));
+        ask(config, PostgresMirror::otherMirrors).orElse(List.of()).forEach(System.out::println);
     }
 
     public static void install(ClusterConfig config) {
         try (Link link = Database.of(config).connect()) {
+            IncludedTables.requireMatches(link, config);
             Installation.install(link, config);
         }
     }
@@ -75,17 +81,42 @@ public final class PostgresMirror {
     /** Refuses changed settings that capture would refuse. If the database is down, that is left to capture. */
     static void checkSettings(ClusterConfig config) {
         var _ = ask(config, link -> {
+            IncludedTables.requireMatches(link, config);
             InstalledSettings.requireMatches(link, config);
             return true;
         });
     }
 
-    /** The bound on the log and the withheld columns, from the database itself, so that no node need be up. */
+    /** If the database is down, that is left to capture. */
+    public static void recordBound(ClusterConfig config) {
+        var _ = ask(config, link -> {
+            LogBound.record(link, config);
+            return true;
+        });
+    }
+
+    /** If the database is down, that is left to capture. */
+    static void requireOwnStore(ClusterConfig config, ObjectStore store) {
+        var _ = ask(config, link -> {
+            SlotClaim.requireOwnStore(link, config, store);
+            return true;
+        });
+    }
+
+    private static List<String> otherMirrors(Link link) {
+        return OtherMirror.all(link).stream()
+                .filter(other -> !other.isRead() || other.isNearItsBound())
+                .map(OtherMirror::describe)
+                .toList();
+    }
+
+    /** The bound on the log, other mirrors and the withheld columns, from the database itself, so that no node need be up. */
     public static List<String> state(ClusterConfig config) {
         return ask(
                         config,
-                        link -> Stream.concat(
+                        link -> Streams.concat(
                                         LogBound.measure(link).stream().flatMap(bound -> bound.describe().stream()),
+                                        otherMirrors(link).stream(),
                                         InstalledSettings.withheldColumns(link).stream())
                                 .toList())
                 .orElse(List.of());

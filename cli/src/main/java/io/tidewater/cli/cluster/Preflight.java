@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import io.tidewater.table.metalog.Metalog;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Role;
@@ -9,10 +10,25 @@ import io.tidewater.objects.Retries;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 
-/** Checks the outside services that a new cluster names, before anything is written or started. */
-final class Preflight {
+/** Checks the outside services that a cluster names, before anything is written or started. */
+public final class Preflight {
     private Preflight() {}
 
+    /** Refuses a bucket or prefix that is not this mirror's. If it does not answer, that is left to the nodes. */
+    public static void requireOwnStore(ClusterConfig config) {
+        if (config.nodes(Role.STORE).isEmpty()) {
+            try (S3ObjectStore store = S3ObjectStore.open(config)) {
+                var _ = Metalog.chain(store, Environment.SYSTEM, config.id()).head();
+                if (PostgresMirror.isUsedBy(config)) {
+                    PostgresMirror.requireOwnStore(config, store);
+                }
+            } catch (StoreException e) {
+                System.err.println("The store does not answer: " + e.getMessage());
+            }
+        }
+    }
+
+    /** For a new cluster. */
     static void check(ClusterConfig config) {
         if (config.nodes(Role.STORE).isEmpty()) {
             try (S3ObjectStore store = S3ObjectStore.open(config)) {

@@ -1,5 +1,6 @@
 package io.tidewater.cli.command;
 
+import io.tidewater.cli.cluster.Preflight;
 import io.tidewater.base.Role;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
@@ -28,6 +29,10 @@ public final class UpCommand implements Runnable {
                 LocalCluster.exists(folder.dir)
                         ? shape.plan()
                         : shape.plan().withDefaults(countsForThisMachine(), Map.of()));
+        if (PostgresMirror.isUsedBy(cluster.config())) {
+            PostgresMirror.recordBound(cluster.config()); // First, since the store may be away.
+        }
+        Preflight.requireOwnStore(cluster.config());
         cluster.up();
         if (PostgresMirror.isUsedBy(cluster.config())) {
             PostgresMirror.awaitFirstCopy(cluster);

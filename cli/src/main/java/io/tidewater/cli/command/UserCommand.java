@@ -1,5 +1,6 @@
 package io.tidewater.cli.command;
 
+import io.tidewater.table.metalog.Metalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.ClusterConfig;
@@ -144,6 +145,11 @@ public final class UserCommand {
     }
 
     private static AccessStore access(ClusterConfig config) {
-        return new AccessStore(S3ObjectStore.open(config), Environment.SYSTEM);
+        S3ObjectStore store = S3ObjectStore.open(config);
+        // The list of users does not name its mirror, but the metalog does, and refuses to be read as another's.
+        if (Metalog.chain(store, Environment.SYSTEM, config.id()).head().isEmpty()) {
+            throw new UserError("The store holds no mirror. Check store.url, or run `tidewater up` first.");
+        }
+        return new AccessStore(store, Environment.SYSTEM);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.database.OtherMirror;
 import com.google.common.collect.Sets;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.copy.Copier;
@@ -43,7 +44,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private static final int TICKS_PER_LOOK_AT_TABLES = 10;
 
     /** What the database last said. */
-    record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach, long nanoTime) {}
+    record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach, List<OtherMirror> others, long nanoTime) {}
 
     private final Links links;
     private final Facts facts;
@@ -143,7 +144,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                                 row -> row.getLong(1))
                         .forEach(this::announce);
                 long endOfLog = Slot.endOfLog(link);
-                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing, System.nanoTime()));
+                List<OtherMirror> others = OtherMirror.all(link);
+                health = Slot.find(link).map(slot -> new Health(endOfLog, slot, missing, others, System.nanoTime()));
                 tickOnRequest(link);
                 restartPoints.mark(endOfLog);
             }

@@ -1,5 +1,10 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.LogBound;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.OtherMirror;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -33,7 +38,7 @@ public final class PostgresCaptureNode implements Node {
     private final PostgresSource source;
     private final CaptureWorker capture;
 
-    private PostgresCaptureNode(NodeContext context, ObjectStore store) {
+    private PostgresCaptureNode(NodeContext context, WatchedStore store) {
         this.context = context;
         this.source = new PostgresSource(context, store);
         this.capture = CaptureWorker.start(context, store, source);
@@ -80,7 +85,17 @@ public final class PostgresCaptureNode implements Node {
             throw new UserError(
                     "Cannot use the folder %s: %s".formatted(context.self().dataDir(), e.getMessage()), e);
         }
-        return new PostgresCaptureNode(context, store);
+        recordBound(context.config());
+        return new PostgresCaptureNode(context, new WatchedStore(store));
+    }
+
+    /** A resume does it too, but only once the store answers, and that it does not may be why writes have stopped. */
+    private static void recordBound(ClusterConfig config) {
+        try (Link link = Database.of(config).connect(NOTABLE_SILENCE)) {
+            LogBound.record(link, config);
+        } catch (DatabaseException _) {
+            // The first resume reports it.
+        }
     }
 
     /** The mirror's position for a place in PostgreSQL's log. The two are equal unless the log has ever gone back. */
@@ -146,6 +161,7 @@ public final class PostgresCaptureNode implements Node {
                     "After %d MB more of log, max_slot_wal_keep_size makes PostgreSQL give up the slot, and every table is copied again."
                             .formatted(Math.max(0, headroom) >> 20));
         }
+        health.others().stream().filter(OtherMirror::isNearItsBound).map(OtherMirror::describe).forEach(warnings::add);
         health.tablesOutOfReach().stream().limit(MAX_TABLES_NAMED).forEach(warnings::add);
         return warnings;
     }

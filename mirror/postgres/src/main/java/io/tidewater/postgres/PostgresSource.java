@@ -1,5 +1,7 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.database.IncludedTables;
+import io.tidewater.postgres.stream.SlotReader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -10,7 +12,6 @@ import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Installation;
@@ -46,8 +47,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private static final String LOG_DROPPED = "PostgreSQL dropped log that the replication slot needed";
     private static final Duration TICK_PATIENCE = Duration.ofSeconds(3);
 
+    /** Time enough for a node that stands by to take the lease. */
+    private static final Duration HEAD_START = Duration.ofSeconds(3);
+
     private final NodeContext context;
-    private final ObjectStore store;
+    private final WatchedStore store;
     private final Database database;
     private final CatalogStore catalogs;
     private final Lessons lessons = new Lessons();
@@ -64,7 +68,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private record Resumed(Start start, JournaledMap disk, RowIndex index, OmittedValues omittedValues) {}
 
-    PostgresSource(NodeContext context, ObjectStore store) {
+    PostgresSource(NodeContext context, WatchedStore store) {
         this.context = context;
         this.store = store;
         this.database = Database.of(context.config());
@@ -74,7 +78,20 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     @Override
     public void resume(Optional<SourceCursor> published) {
         close();
-        lease = takeLease();
+        if (store.isLost()) { // It can be read, but not written.
+            context.environment().sleep(HEAD_START);
+        }
+        SlotLease taken = takeLease();
+        lease = taken;
+        try {
+            resumeWith(taken, published);
+        } catch (RuntimeException e) {
+            close(); // Another node may fare better.
+            throw e;
+        }
+    }
+
+    private void resumeWith(SlotLease lease, Optional<SourceCursor> published) {
         Start start = plan(lease.link(), published);
         Slot.allowFailover(lease.link(), database);
         Installation.recordShift(lease.link(), start.positionShift());
@@ -86,6 +103,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         // A new copy of everything would start over at each resume, and the server may have lost its statistics.
         lessons.trackedTables.addAll(
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));
+        lease.offerWhile(store::isLost);
         var recent = new RecentValues(
                 context.self().dataDir().resolve("recent-rows"),
                 context.get(Settings.SOURCE_ROW_CACHE).orElse(DEFAULT_ROW_CACHE_BYTES),
@@ -121,6 +139,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
                             .formatted(database));
         }
+        if (cursor.isEmpty()) {
+            SlotClaim.requireOwnStore(link, context.config(), store);
+            SlotClaim.write(context.config(), store);
+        }
+        IncludedTables.requireMatches(link, context.config());
         Installation.update(link, context.config());
         if (!Installation.isIntact(link)) {
             Slot.drop(link); // Its log may lack changes from now on.
@@ -257,16 +280,17 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
         try {
             current.read(patience);
+        } catch (SlotReader.Undecodable e) {
+            throw loseLog(String.valueOf(e.getMessage()));
         } catch (DatabaseException e) {
-            if (!e.isMissingLog() && !e.isUnconvertibleText()) {
-                throw e;
-            }
-            lessons.lostLogs.put(
-                    requireNonNull(resumed).start().history(),
-                    e.isMissingLog() ? LOG_DROPPED : "the log holds text that PostgreSQL cannot convert to UTF-8");
-            throw new ResumeRequest(String.valueOf(e.getMessage()));
+            throw e.isMissingLog() ? loseLog(LOG_DROPPED) : e;
         }
         return false;
+    }
+
+    private ResumeRequest loseLog(String reason) {
+        lessons.lostLogs.put(requireNonNull(resumed).start().history(), reason);
+        return new ResumeRequest(reason);
     }
 
     /** One node at a time holds the {@link SlotLease}, and the metalog fences any other. */

@@ -1,5 +1,8 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.base.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,6 +127,53 @@ class GuardTest extends OnEachVersion {
                             .gauge("source_guard_used_ratio")
                             .orElseThrow())
                     .isGreaterThan(2);
+        }
+    }
+
+    @Test
+    void theBoundCanBeRaisedAndLiftedWhileTheStoreIsAway() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.set("source.max_backlog", "1MB");
+        rig.start();
+        rig.store.follow((verb, key) -> FaultyStore.Fault.REFUSED);
+        rig.sql("INSERT INTO t SELECT generate_series(1, 50000)");
+
+        restartWith("source.max_backlog", "1GB");
+        rig.sql("DELETE FROM t WHERE id = 1");
+        restartWith("source.max_backlog", "1MB");
+        assertRefused("DELETE FROM t", "source.max_backlog");
+        restartWith("source.guard", "off");
+        rig.sql("DELETE FROM t WHERE id = 2");
+    }
+
+    private void restartWith(String setting, String value) throws IOException {
+        rig.stopCapture();
+        rig.set(setting, value);
+        rig.startCapture();
+    }
+
+    @Test
+    void aForgottenMirrorThatStopsWritesIsNamed() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        ClusterConfig forgotten =
+                ClusterConfig.generate(List.of(), Map.of("source.url", rig.url(), "source.max_backlog", "4MB"));
+        String slot = Database.of(forgotten).name();
+        try (Link link = Database.of(forgotten).connect()) {
+            Installation.install(link, forgotten);
+            Slot.createAnew(link);
+            try {
+                rig.start();
+                rig.sql("INSERT INTO t SELECT generate_series(1, 50000)");
+                assertRefused("DELETE FROM t", "source.max_backlog");
+                rig.awaitProblem("Its guard is refusing the application's writes");
+
+                String advice = "SELECT pg_drop_replication_slot('%s')".formatted(slot);
+                rig.awaitProblem(advice);
+                rig.sql(advice, "DELETE FROM t");
+                Eventually.until("all is well", () -> rig.report().problems().isEmpty());
+            } finally {
+                Installation.uninstall(link, _ -> {});
+            }
         }
     }
 

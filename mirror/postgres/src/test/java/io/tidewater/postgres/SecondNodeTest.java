@@ -1,5 +1,15 @@
 package io.tidewater.postgres;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Map;
+import java.nio.file.Path;
+import io.tidewater.testkit.TestNodes;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.postgres.database.SlotLease;
+import io.tidewater.base.Role;
+import io.tidewater.base.Node;
+import io.tidewater.base.ClusterConfig;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +66,64 @@ class SecondNodeTest extends OnEachVersion {
         assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
     }
 
+    @Test
+    void aRoleWithoutRightsCannotKeepCaptureOut() throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE squatter LOGIN");
+        rig.start();
+        List<String> keys = rig.query(
+                "SELECT classid::bigint << 32 | objid::bigint FROM pg_locks WHERE locktype = 'advisory' AND classid::bigint = (hashtextextended('%s', 0) >> 32) & 4294967295"
+                        .formatted(Database.of(rig.config()).name()));
+        assertThat(keys).isNotEmpty();
+        rig.stopCapture();
+        ClusterConfig asSquatter =
+                rig.config().withSettings(Map.of("source.url", rig.url().replace("postgres@", "squatter@")));
+        try (Link squatter = Database.of(asSquatter).connect()) {
+            keys.forEach(key -> squatter.update("SELECT pg_advisory_lock(?::bigint)", key));
+            rig.sql("INSERT INTO t VALUES (1)");
+            rig.startCapture();
+            rig.assertMirrored();
+        }
+    }
+
+    @Test
+    void aNodeThatFreezesInATransactionLosesTheLease() {
+        try (SlotLease lease = SlotLease.take(Database.of(rig.config())).orElseThrow()) {
+            Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> thread.getName().equals("postgres-lease"))
+                    .forEach(Thread::interrupt);
+            lease.link().run("BEGIN");
+            Eventually.until("another takes it", () -> {
+                Optional<SlotLease> next = SlotLease.take(Database.of(rig.config()));
+                next.ifPresent(SlotLease::close);
+                return next.isPresent();
+            });
+        }
+    }
+
+    @Test
+    void aNodeThatAloneCannotWriteToTheStoreGivesWay(@TempDir Path folder) throws Exception {
+        assumeTrue(version == 18, "It waits for ten seconds, and PostgreSQL plays little part.");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.install();
+        var own = new FaultyStore(rig.store);
+        try (Node first = PostgresCaptureNode.start(
+                new NodeContext(
+                        rig.config(),
+                        TestNodes.onLoopback(Role.CAPTURE, 1, folder).getFirst(),
+                        false,
+                        Environment.SYSTEM),
+                own)) {
+            Eventually.until("the first serves", () -> first.report().serving());
+            List<TableSchema> tables = rig.published().tables();
+            rig.startCapture();
+            own.follow((verb, _) -> verb == FaultyStore.Verb.CREATE ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE);
+            rig.sql("INSERT INTO t VALUES (1)");
+
+            assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
+            assertThat(rig.report().leader()).isTrue();
+        }
+    }
+
     private boolean resumes(PostgresSource source) {
         try {
             source.resume(cursor());
@@ -71,6 +139,6 @@ class SecondNodeTest extends OnEachVersion {
 
     private PostgresSource source() {
         return new PostgresSource(
-                new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM), rig.store);
+                new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM), new WatchedStore(rig.store));
     }
 }

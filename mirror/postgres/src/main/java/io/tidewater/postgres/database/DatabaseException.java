@@ -1,5 +1,6 @@
 package io.tidewater.postgres.database;
 
+import java.util.regex.Pattern;
 import io.tidewater.base.UserError;
 import io.tidewater.pgwire.SqlState;
 import java.sql.SQLException;
@@ -9,6 +10,9 @@ public final class DatabaseException extends UserError {
     private static final String UNDEFINED_FILE = "58P01";
     private static final String CONFIGURATION_LIMIT_EXCEEDED = "53400";
 
+    /** The connection, a conflict, resources, an object in use, an operator, and the operating system. */
+    private static final Pattern CIRCUMSTANCES = Pattern.compile("(08|40|53|57|58)...|55(006|P03)|null");
+
     private final String state;
 
     public DatabaseException(SQLException cause) {
@@ -17,6 +21,11 @@ public final class DatabaseException extends UserError {
                         + String.valueOf(cause.getMessage()).lines().findFirst().orElse(""),
                 cause);
         this.state = String.valueOf(cause.getSQLState());
+    }
+
+    /** Whether it says nothing against the request itself, which may succeed once the server or the network is well. */
+    public boolean isOfCircumstances() {
+        return CIRCUMSTANCES.matcher(state).matches();
     }
 
     /** How a slot fails whose log is gone although PostgreSQL has not marked it as lost. */
@@ -33,6 +42,10 @@ public final class DatabaseException extends UserError {
     /** How sending a value in binary fails if a type within it has no such form. */
     public boolean isMissingFunction() {
         return state.equals(SqlState.UNDEFINED_FUNCTION.code());
+    }
+
+    boolean isInFailedTransaction() {
+        return state.equals(SqlState.IN_FAILED_SQL_TRANSACTION.code());
     }
 
     boolean isOutOfSlots() {

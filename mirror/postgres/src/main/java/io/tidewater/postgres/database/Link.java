@@ -1,5 +1,6 @@
 package io.tidewater.postgres.database;
 
+import org.postgresql.copy.CopyOut;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.sql.Connection;
@@ -101,6 +102,11 @@ public final class Link implements AutoCloseable {
 
     public CopyManager copies() throws SQLException {
         return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    /** Takes over reading a copy that this connection has begun. */
+    public CopyStream inPieces(CopyOut copy) throws SQLException {
+        return new CopyStream(connection.unwrap(BaseConnection.class).getQueryExecutor(), copy);
     }
 
     /** Makes a call fail if the server sends nothing for so long. Zero means no limit. */

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.database;
 
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,17 @@ public record LogBound(
                 .findFirst();
     }
 
+    /** Puts {@code source.guard} and {@code source.max_backlog} in force, which needs neither capture nor the store. */
+    public static void record(Link link, ClusterConfig config) {
+        if (Installation.has(link, "log_room")) {
+            InstalledSettings wanted = InstalledSettings.of(config);
+            link.update(
+                    "SELECT @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('guard', ?::boolean, 'max_backlog', ?::bigint))",
+                    wanted.guard(),
+                    wanted.maxBacklog());
+        }
+    }
+
     public boolean refusesWrites() {
         return guarded && room < 0;
     }
@@ -88,7 +100,7 @@ public record LogBound(
                 size(bytesPerSecond));
     }
 
-    private static String size(double bytes) {
+    static String size(double bytes) {
         int unit = bytes >= 1 << 30 ? 3 : bytes >= 1 << 20 ? 2 : 1;
         return String.format(Locale.ROOT, "%.1f %cB", bytes / (1 << (10 * unit)), " kMG".charAt(unit));
     }

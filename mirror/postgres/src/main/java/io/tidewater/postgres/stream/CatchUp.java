@@ -63,6 +63,7 @@ final class CatchUp implements AutoCloseable {
 
     private final Database database;
     private final Options options;
+    private final Intake intake;
     private final MessageQueue queue;
     private final LongSupplier confirmed;
     private final LongAdder standbyStretches;
@@ -82,11 +83,13 @@ final class CatchUp implements AutoCloseable {
     CatchUp(
             Database database,
             Options options,
+            Intake intake,
             MessageQueue queue,
             LongSupplier confirmed,
             LongAdder standbyStretches) {
         this.database = database;
         this.options = options;
+        this.intake = intake;
         this.queue = queue;
         this.confirmed = confirmed;
         this.standbyStretches = standbyStretches;
@@ -158,7 +161,7 @@ final class CatchUp implements AutoCloseable {
             for (var next = stretches.take(); next.isPresent(); next = stretches.take()) {
                 Lanes.Decoded stretch = Tasks.await(next.get());
                 reread = stretch.reread();
-                count(lanes.transfer(stretch, queue));
+                count(lanes.transfer(stretch, intake, queue));
                 readThrough = stretch.end();
                 standbyStretches.add(standby.isEmpty() ? 1 : 0);
                 if (advancing.isDone()) {

@@ -1,6 +1,7 @@
 package io.tidewater.postgres.stream;
 
-import static java.util.Objects.requireNonNull;
+import io.tidewater.postgres.database.CopyStream;
+import static com.google.common.base.Preconditions.checkState;
 
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.Database;
@@ -9,7 +10,6 @@ import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.Tasks;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -34,8 +34,11 @@ final class Lanes implements AutoCloseable {
     /** A standby gets only short stretches, and nothing else would notice that it has frozen. */
     private static final Duration STANDBY_SILENCE = Duration.ofSeconds(10);
 
-    /** @param reread how much log before the stretch had to be read as well */
-    record Decoded(TemporarySlot lane, CopyOut rows, byte[] first, long end, long reread) {}
+    /**
+     * @param rows at the first of them
+     * @param reread how much log before the stretch had to be read as well
+     */
+    record Decoded(TemporarySlot lane, CopyStream rows, long end, long reread) {}
 
     private final Links links;
     private final boolean binary;
@@ -126,18 +129,24 @@ final class Lanes implements AutoCloseable {
             skipTo(from);
             return lane.moveTo(finder);
         });
-        // A failure shows when the next stretch asks for the same.
-        var _ = finding.submit(() -> skipTo(to));
+        finding.execute(() -> {
+            try {
+                skipTo(to);
+            } catch (RuntimeException _) {
+                // It shows when the next stretch asks for the same.
+            }
+        });
         return threads.submit(() -> {
             long restart = Tasks.await(placed);
-            CopyOut rows = lane.link().copies().copyOut(lane.link().named("""
+            CopyOut copy = lane.link().copies().copyOut(lane.link().named("""
                     COPY (SELECT data FROM pg_logical_slot_peek_binary_changes('%s', '%s', NULL, 'proto_version', '1',
                       'publication_names', '@mirror@', 'messages', 'true', 'binary', '%s')) TO STDOUT (FORMAT binary)
                     """.formatted(
                             lane.name(), LogSequenceNumber.valueOf(to).asString(), binary)));
-            byte[] first = requireNonNull(rows.readFromCopy());
-            return new Decoded(
-                    lane, rows, Arrays.copyOfRange(first, COPY_HEADER_BYTES, first.length), to, from - restart);
+            CopyStream rows = lane.link().inPieces(copy);
+            checkState(rows.next(), "A copy has no header");
+            rows.read(new byte[COPY_HEADER_BYTES], 0);
+            return new Decoded(lane, rows, to, from - restart);
         });
     }
 
@@ -153,14 +162,15 @@ final class Lanes implements AutoCloseable {
     }
 
     /** Returns how many messages the stretch had. Its lane is then idle. */
-    long transfer(Decoded stretch, MessageQueue queue) throws SQLException, InterruptedException {
+    long transfer(Decoded stretch, Intake intake, MessageQueue queue) throws SQLException, InterruptedException {
         long messages = 0;
-        for (byte[] row = stretch.first(); row != null; row = stretch.rows().readFromCopy()) {
-            if (row.length > PAYLOAD_OFFSET) { // Not the trailer.
-                queue.add(row, PAYLOAD_OFFSET, () -> {});
+        CopyStream rows = stretch.rows();
+        do {
+            if (rows.remaining() > PAYLOAD_OFFSET) { // Not the trailer.
+                queue.add(intake.read(rows, PAYLOAD_OFFSET, () -> {}), PAYLOAD_OFFSET, () -> {});
                 messages++;
             }
-        }
+        } while (rows.next());
         idle.add(stretch.lane());
         return messages;
     }

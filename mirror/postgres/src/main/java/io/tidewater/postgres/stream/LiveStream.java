@@ -1,5 +1,6 @@
 package io.tidewater.postgres.stream;
 
+import io.tidewater.postgres.database.CopyStream;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
@@ -20,6 +21,7 @@ final class LiveStream {
     private static final Duration FEEDBACK_INTERVAL = Duration.ofMillis(500);
 
     private final CopyDual copy;
+    private final CopyStream in;
     private final LongSupplier confirmed;
     private long feedbackNanos = System.nanoTime();
 
@@ -31,6 +33,7 @@ final class LiveStream {
                 SELECT set_config(name, least(setting::int, 8192)::text, false) FROM pg_settings
                 WHERE name = 'logical_decoding_work_mem'""");
         this.copy = start(replication, "@mirror@", from, binary, streaming);
+        this.in = replication.inPieces(copy);
     }
 
     /**
@@ -44,7 +47,7 @@ final class LiveStream {
         try {
             CopyDual copy = start(unused, slot, place, false, false);
             confirm(copy, place);
-            copy.endCopy();
+            unused.inPieces(copy).end();
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }
@@ -61,11 +64,18 @@ final class LiveStream {
     }
 
     /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
-    void readInto(MessageQueue queue, StallWatch watch, BooleanSupplier isOver, BooleanSupplier hasFallenBehind)
+    void readInto(MessageQueue queue, Intake intake, StallWatch watch, BooleanSupplier isOver, BooleanSupplier hasFallenBehind)
             throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
         long askedNanos = System.nanoTime();
-        for (byte[] message = watch.read(copy); message != null; message = watch.read(copy)) {
+        CopyStream.Progress skipping = () -> {
+            watch.heard();
+            if (isDue(feedbackNanos)) {
+                sendFeedback();
+            }
+        };
+        StallWatch.Read next = () -> in.next() ? intake.read(in, PAYLOAD_OFFSET, skipping) : null;
+        for (byte[] message = watch.read(next); message != null; message = watch.read(next)) {
             boolean keepalive = message[0] == 'k';
             if (!keepalive) {
                 queue.add(message, PAYLOAD_OFFSET, stalled);

@@ -5,7 +5,6 @@ import io.tidewater.pgwire.codec.Buffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -27,10 +26,6 @@ public final class MessageQueue {
     /** A message type of our own: the transactions that were being streamed will come again from their start. */
     static final char STREAMS_LOST = '!';
 
-    /** In place of the rows of a change that is too large even to be queued. */
-    static final char ROW_DROPPED = '!';
-
-    private static final long MAX_MESSAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final int RUN_BYTES = 256 << 10;
     private static final int CAPACITY_BYTES = 64 << 20;
     private static final Duration STALL_INTERVAL = Duration.ofMillis(500);
@@ -116,14 +111,6 @@ public final class MessageQueue {
     /** Decoding a transaction again gives the same messages, so a reading may end anywhere and the next start it over. */
     void add(byte[] message, int offset, Stalled stalled) throws InterruptedException, SQLException {
         byte type = message[offset];
-        if (message.length > MAX_MESSAGE_BYTES && (type == 'I' || type == 'U' || type == 'D')) {
-            // What stays is the type, the subtransaction if it is streamed, and the relation.
-            byte[] stub =
-                    Arrays.copyOf(message, offset + 1 + (inBlock == null ? 0 : Integer.BYTES) + Integer.BYTES + 1);
-            stub[stub.length - 1] = ROW_DROPPED;
-            add(stub, offset, stalled);
-            return;
-        }
         if (type == 'M' && message[offset + 1 + (inBlock == null ? 0 : Integer.BYTES)] == 0) {
             return; // Anyone may write a message outside a transaction. It must not count as part of the next.
         }
@@ -173,6 +160,11 @@ public final class MessageQueue {
     private void endStream(int id) {
         streamedLead = Math.max(0, streamedLead - openStreams.getOrDefault(id, 0L));
         openStreams.remove(id);
+    }
+
+    /** Whether the next message belongs to a block of an open transaction. */
+    boolean isInBlock() {
+        return inBlock != null;
     }
 
     /** Called when a reading of the live stream has ended. */

@@ -66,7 +66,7 @@ final class RowEvents {
     boolean decode(char type, Message message, Changes changes) {
         char part = message.readByte();
         boolean hasOld = part != 'N';
-        if (part == MessageQueue.ROW_DROPPED || (keyless && type != 'I' && part != 'O')) {
+        if (part == Intake.ROW_DROPPED || (keyless && type != 'I' && part != 'O')) {
             return false;
         }
         if (hasOld) {

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.stream;
 
+import io.tidewater.base.Environment;
 import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.RetryPolicy;
@@ -32,7 +33,10 @@ public final class SlotReader implements AutoCloseable {
 
     private static final Duration STALL_PATIENCE = Duration.ofSeconds(4);
 
-    private static final String INTERNAL_ERROR = "XX000";
+    /** A commit that PostgreSQL has failed to decode so often in a row is taken to fail for ever. */
+    private static final int DECODING_ATTEMPTS = 3;
+
+    private static final Duration DECODING_PAUSE = Duration.ofSeconds(1);
 
     /** What a message of an unfinished transaction is taken to stand for: itself, and a few that are still to come. */
     private static final int LOG_BYTES_PER_MESSAGE = 1000;
@@ -47,11 +51,23 @@ public final class SlotReader implements AutoCloseable {
     /** How far a stream that confirms nothing lets the slot fall behind. */
     private static final long BYTES_PER_ADVANCE = 8 << 20;
 
+    /** PostgreSQL cannot decode the next commit, so the slot will never get past it. */
+    public static final class Undecodable extends RuntimeException {
+        private Undecodable(DatabaseException cause) {
+            super(
+                    cause.isUnconvertibleText()
+                            ? "the log holds text that PostgreSQL cannot convert to UTF-8"
+                            : "the log holds a commit that cannot be decoded (%s)".formatted(cause.getMessage()),
+                    cause);
+        }
+    }
+
     private final Database database;
     private final Links links;
     private final boolean binary;
     private final long catchUpBytes;
     private final MessageQueue queue;
+    private final Intake intake;
     private final AtomicLong confirmed = new AtomicLong();
     private final LongAdder catchUps = new LongAdder();
     private final LongAdder failedCatchUps = new LongAdder();
@@ -64,6 +80,8 @@ public final class SlotReader implements AutoCloseable {
     private volatile long streamAfter;
     private volatile @Nullable CatchUp catchingUp;
     private final LongAdder stalls = new LongAdder();
+    private long undecodedAt = -1;
+    private int failedDecodings;
     private long stalledAt = -1;
     private Duration lastPatience = STALL_PATIENCE;
 
@@ -75,6 +93,7 @@ public final class SlotReader implements AutoCloseable {
         this.catchUpBytes = config.get(Settings.SOURCE_CATCH_UP_BACKLOG).orElse(128 << 20);
         this.maxLanes = config.get(Settings.SOURCE_CATCH_UP_WORKERS);
         this.queue = new MessageQueue(from);
+        this.intake = new Intake(config, queue);
     }
 
     public void start() {
@@ -131,8 +150,6 @@ public final class SlotReader implements AutoCloseable {
             // Closed.
         } catch (RuntimeException e) {
             queue.fail(e);
-        } catch (Error e) {
-            queue.fail(new IllegalStateException("Cannot receive the replication stream", e));
         }
     }
 
@@ -149,22 +166,36 @@ public final class SlotReader implements AutoCloseable {
             try {
                 stream.readInto(
                         queue,
+                        intake,
                         watch,
                         () -> !streaming && mayStream(),
                         () -> isFarBehind(control)
                                 || mute != passesForStandby(control)
                                 || (mute && isWorthAdvancing(confirmedBefore)));
             } catch (SQLException e) {
-                noteStall(watch.stall().orElseThrow(() -> e));
+                watch.stall()
+                        .ifPresentOrElse(this::noteStall, () -> noteFailure(new DatabaseException(e), streaming, control));
             }
-        } catch (SQLException e) {
-            // As after a TRUNCATE that was rolled back to a savepoint. It decodes the same transaction whole.
-            if (!streaming || !INTERNAL_ERROR.equals(e.getSQLState())) {
-                throw e;
-            }
+        }
+    }
+
+    /** Returns if the stream should be opened again. */
+    private void noteFailure(DatabaseException failure, boolean streaming, Link control) {
+        if (failure.isOfCircumstances() || (binary && failure.isMissingFunction())) {
+            throw failure;
+        }
+        failedDecodings = queue.lastCommit() == undecodedAt ? failedDecodings + 1 : 1;
+        undecodedAt = queue.lastCommit();
+        if (streaming) {
+            // The transaction may yet abort. Some decode only whole, as after a TRUNCATE that was rolled back.
             LOG.info(
-                    "PostgreSQL cannot stream an open transaction, so it is read after its commit. {}", e.getMessage());
+                    "PostgreSQL cannot stream a transaction, so it is read after its commit. {}", failure.getMessage());
             streamAfter = Math.max(queue.lastCommit() + 1, Slot.endOfLog(control));
+        } else if (failedDecodings < DECODING_ATTEMPTS) {
+            LOG.warn("PostgreSQL cannot decode a commit, and is asked again. {}", failure.getMessage());
+            Environment.SYSTEM.sleep(DECODING_PAUSE);
+        } else {
+            throw new Undecodable(failure);
         }
     }
 
@@ -238,15 +269,15 @@ public final class SlotReader implements AutoCloseable {
         return (int) Math.min(maxLanes, Slot.free(control) - 3);
     }
 
-    private void catchUp(Link control) throws SQLException, InterruptedException {
+    private void catchUp(Link control) throws InterruptedException {
         catchUps.increment();
         Slot.findUnused(control);
         var options = new CatchUp.Options(Math.max(1, lanes(control)), binary, catchUpBytes);
-        try (var backlog = new CatchUp(database, options, queue, confirmed::get, standbyStretches)) {
+        try (var backlog = new CatchUp(database, options, intake, queue, confirmed::get, standbyStretches)) {
             catchingUp = backlog;
             backlog.read();
             failuresInARow = 0;
-        } catch (DatabaseException e) {
+        } catch (DatabaseException | SQLException e) {
             failedCatchUps.increment();
             Duration pause = CATCH_UP_RETRY.pauseAfter(++failuresInARow);
             LOG.warn(

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.copy.CopyDual;
 
 /**
  * Ends a reading of the live stream that has stalled. Silence alone proves nothing, since the sender may be working
@@ -20,6 +19,10 @@ final class StallWatch implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(500);
 
     private static final Duration TICK_PATIENCE = Duration.ofSeconds(2);
+
+    interface Read {
+        byte @Nullable [] message() throws SQLException;
+    }
 
     private final Link control;
     private final Link replication;
@@ -42,11 +45,16 @@ final class StallWatch implements AutoCloseable {
         thread.start();
     }
 
-    byte @Nullable [] read(CopyDual copy) throws SQLException {
+    byte @Nullable [] read(Read next) throws SQLException {
         reads.setOpaque(reads.getPlain() + 1);
-        byte[] message = copy.readFromCopy();
+        byte[] message = next.message();
         reads.setOpaque(reads.getPlain() + 1);
         return message;
+    }
+
+    /** Called during a read, when a part of its message has come. */
+    void heard() {
+        reads.setOpaque(reads.getPlain() + 2);
     }
 
     /** What the sender was doing, if this has ended the reading. */

@@ -1,0 +1,85 @@
+package io.tidewater.postgres;
+
+import io.tidewater.objects.CreateResult;
+import io.tidewater.objects.ObjectInfo;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** Tells from capture's own requests whether this node has lost the store. A slow request that succeeds is no sign of that. */
+final class WatchedStore implements ObjectStore {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Since when all requests of one kind have failed. */
+    private static final class Failures {
+        private OptionalLong sinceNanos = OptionalLong.empty();
+
+        synchronized void note(boolean failed) {
+            sinceNanos = failed ? OptionalLong.of(sinceNanos.orElse(System.nanoTime())) : OptionalLong.empty();
+        }
+
+        synchronized boolean haveLasted() {
+            return sinceNanos.isPresent() && System.nanoTime() - sinceNanos.getAsLong() > PATIENCE.toNanos();
+        }
+    }
+
+    private final ObjectStore store;
+    private final Failures reads = new Failures();
+    private final Failures writes = new Failures();
+
+    WatchedStore(ObjectStore store) {
+        this.store = store;
+    }
+
+    boolean isLost() {
+        return reads.haveLasted() || writes.haveLasted();
+    }
+
+    @Override
+    public CreateResult create(String key, byte[] bytes) {
+        boolean failed = true;
+        try {
+            CreateResult result = store.create(key, bytes);
+            failed = result instanceof CreateResult.Unknown;
+            return result;
+        } finally {
+            writes.note(failed);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        return read(() -> store.get(key));
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, long offset, int length) {
+        return read(() -> store.get(key, offset, length));
+    }
+
+    @Override
+    public List<ObjectInfo> list(String prefix, String after, int limit) {
+        return read(() -> store.list(prefix, after, limit));
+    }
+
+    /** Capture gets on without deleting. */
+    @Override
+    public void delete(String key) {
+        store.delete(key);
+    }
+
+    private <T> T read(Supplier<T> request) {
+        try {
+            T answer = request.get();
+            reads.note(false);
+            return answer;
+        } catch (StoreException e) {
+            reads.note(true);
+            throw e;
+        }
+    }
+}

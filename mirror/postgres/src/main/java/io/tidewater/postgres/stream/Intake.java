@@ -1,0 +1,66 @@
+package io.tidewater.postgres.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.CopyStream;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.tables.RowLimit;
+import java.sql.SQLException;
+import java.util.Arrays;
+
+/**
+ * Takes pgoutput messages from the socket, and leaves there what capture cannot hold or does not need: a row that is
+ * too large, and a long logical message of someone else's. A stub stands for each, so that every reading of a
+ * transaction has as many messages.
+ */
+final class Intake {
+    /** In place of the rows of a change that is too large even to be queued. */
+    static final char ROW_DROPPED = '!';
+
+    private static final int HEAD_BYTES = 1 << 16;
+
+    private final MessageQueue queue;
+    private final long maxBytes;
+    private final byte[] ownPrefix;
+
+    Intake(ClusterConfig config, MessageQueue queue) {
+        this.queue = queue;
+        this.maxBytes = RowLimit.messageBytes(config);
+        this.ownPrefix = Database.of(config).messagePrefix().getBytes(UTF_8);
+    }
+
+    /**
+     * The message that the stream has just begun. All before it must have been added to the queue.
+     *
+     * @param offset where the plugin's part of it starts
+     */
+    byte[] read(CopyStream in, int offset, CopyStream.Progress progress) throws SQLException {
+        int length = in.remaining();
+        byte[] head = in.read(new byte[Math.min(length, HEAD_BYTES)], 0);
+        if (head.length == length) {
+            return head;
+        }
+        byte type = head[offset];
+        // In a block of an open transaction, the type is followed by the subtransaction.
+        int body = offset + 1 + (queue.isInBlock() ? Integer.BYTES : 0);
+        int prefix = body + 1 + Long.BYTES;
+        if (type == 'M' && !Arrays.equals(head, prefix, prefix + ownPrefix.length, ownPrefix, 0, ownPrefix.length)) {
+            in.skipRest(progress);
+            // With an empty prefix and no content.
+            return Arrays.copyOf(Arrays.copyOf(head, prefix), prefix + 1 + Integer.BYTES);
+        }
+        if (length <= maxBytes) {
+            return in.read(Arrays.copyOf(head, length), head.length);
+        }
+        if (type != 'I' && type != 'U' && type != 'D') {
+            throw new UserError("The log holds a definition of %d MB. Raise capture.heap past %d MB."
+                    .formatted(length >> 20, RowLimit.heapFor(length) >> 20));
+        }
+        in.skipRest(progress);
+        byte[] stub = Arrays.copyOf(head, body + Integer.BYTES + 1); // Up to the relation.
+        stub[stub.length - 1] = ROW_DROPPED;
+        return stub;
+    }
+}

@@ -1,0 +1,65 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.Node;
+import io.tidewater.base.NodeContext;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.MemoryStore;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A slip in the cluster's file must cost neither the slot nor a table's feed. */
+class MistypedSettingsTest extends OnEachVersion {
+    @Test
+    void captureRefusesAnEmptyStoreAndATableThatIsNotThere() throws IOException {
+        rig.sql("CREATE TABLE orders (id int PRIMARY KEY)");
+        rig.set("source.tables", "orders,expected");
+        rig.start();
+        List<TableSchema> tables = rig.settled().tables();
+        rig.stopCapture();
+        rig.sql("INSERT INTO orders VALUES (1)");
+
+        assertThat(firstWord(new MemoryStore())).contains("The store is empty", "Check store.url");
+        for (String list : List.of("order,expected", "pubic.*", "")) {
+            rig.set("source.tables", list);
+            assertThat(firstWord(rig.store)).contains("source.tables names", "does not have");
+        }
+
+        rig.set("source.tables", "expected,public.*");
+        rig.startCapture();
+        assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
+    }
+
+    @Test
+    void aFirstStartThatMadeOnlyTheSlotGoesOn() throws IOException {
+        rig.sql("CREATE TABLE orders AS SELECT 1 AS id");
+        rig.install();
+        rig.store.follow((verb, key) -> verb == FaultyStore.Verb.CREATE && key.startsWith("metalog/")
+                ? FaultyStore.Fault.REFUSED
+                : FaultyStore.Fault.NONE);
+        rig.startCapture();
+        rig.awaitProblem("cannot reach the store");
+        rig.stopCapture();
+        rig.store.follow((_, _) -> FaultyStore.Fault.NONE);
+
+        rig.start();
+        rig.assertMirrored();
+    }
+
+    /** What a capture node reports once it has stopped, or nothing if it leads. */
+    private String firstWord(ObjectStore store) {
+        try (Node node = PostgresCaptureNode.start(
+                new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM), store)) {
+            Eventually.until(
+                    "it has tried",
+                    () -> node.report().leader() || String.join(" ", node.report().problems()).contains("has stopped"));
+            return String.join(" ", node.report().problems());
+        }
+    }
+}
