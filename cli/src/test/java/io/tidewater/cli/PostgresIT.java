@@ -1,5 +1,15 @@
 package io.tidewater.cli;
 
+import java.util.UUID;
+import java.util.Optional;
+import java.util.Map;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.log.Epoch;
+import io.tidewater.base.Environment;
+import io.tidewater.base.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -64,6 +74,7 @@ class PostgresIT {
                 assertThat(different.out()).contains("pgbench_accounts: DIFFERENT", "pgbench_tellers: 10 rows, equal");
 
                 assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
+                assertSlipsAreRefused(cluster, minio, source);
                 cluster.run("postgres uninstall").succeeded();
                 assertThat(TestCluster.rows(source, "SELECT slot_name FROM pg_replication_slots"))
                         .isEmpty();
@@ -91,6 +102,33 @@ class PostgresIT {
                     .doesNotContain("DIFFERENT")
                     .contains("rows, equal");
         }
+    }
+
+    private static void assertSlipsAreRefused(TestCluster cluster, TestMinio minio, Connection source)
+            throws SQLException {
+        ClusterConfig right = cluster.local().config();
+        assertThat(cluster.run("up", "--set", "source.tables=pgbench_acounts").err())
+                .contains("source.tables names 'pgbench_acounts'");
+        assertThat(cluster.local().config()).isEqualTo(right);
+
+        String url = "s3://" + TestMinio.BUCKET + "/shops";
+        cluster.local().reconfigured(right.withSettings(Map.of("store.url", url)));
+        try (S3ObjectStore wrong = minio.open(url)) {
+            assertThat(cluster.run("up", "--set", "source.guard=off").err()).contains("The store is empty");
+            assertThat(wrong.list("", "", 1)).isEmpty();
+            assertThat(TestCluster.rows(
+                            source, "SELECT %s.settings() ->> 'guard'".formatted(Database.of(right).name())))
+                    .as("the bound does not wait for the store")
+                    .containsExactly("false");
+
+            assertThat(Metalog.chain(wrong, Environment.SYSTEM, UUID.randomUUID())
+                            .takeOver(Optional.empty(), Epoch.ZERO.next(), MetalogEntry.EMPTY.encode()))
+                    .isPresent();
+            assertThat(cluster.run("up").err()).contains("The bucket holds mirror");
+            assertThat(cluster.run("user add", "ana").err()).contains("The bucket holds mirror");
+            assertThat(wrong.list("", "", 2)).hasSize(1);
+        }
+        cluster.local().reconfigured(right);
     }
 
     private static String run(String command, Path folder, TestPostgres postgres, TestMinio minio) {

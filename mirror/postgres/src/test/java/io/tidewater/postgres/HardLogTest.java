@@ -1,5 +1,9 @@
 package io.tidewater.postgres;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.net.Socket;
+import io.tidewater.testkit.Programs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -43,6 +47,19 @@ class HardLogTest extends OnEachVersion {
         assertThat(allocatedByTheReceiver()).isLessThan(LARGE_BYTES / 2);
     }
 
+    /** With a small receive buffer, Linux can settle on a window that lets only 150 kB a second through, for good. */
+    @Test
+    void theStreamsReceiveBufferIsLeftToTheKernel() throws IOException {
+        rig.start();
+        String port = rig.query("SELECT client_port FROM pg_stat_replication").getFirst();
+        Matcher buffer = Pattern.compile("\\brb(\\d+)").matcher(Programs.run(List.of("ss", "-tmn", "sport", "=", port)));
+        assertThat(buffer.find()).isTrue();
+        try (var untouched = new Socket()) {
+            // Java reports half of what the kernel does.
+            assertThat(Long.parseLong(buffer.group(1))).isGreaterThanOrEqualTo(2L * untouched.getReceiveBufferSize());
+        }
+    }
+
     private static long allocatedByTheReceiver() {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         return Thread.getAllStackTraces().keySet().stream()
@@ -62,7 +79,7 @@ class HardLogTest extends OnEachVersion {
                 "INSERT INTO t VALUES (1, as_mood(2)); UPDATE t SET m = 'fine'",
                 "INSERT INTO t VALUES (2, 'fine')");
 
-        // On the way capture may report PostgreSQL's error, which the rig would take for a failure.
+        // On the way capture reports PostgreSQL's error, which the rig would take for a failure.
         Eventually.until("the mirror has gone on", () -> {
             var mirror = rig.published();
             TableSchema table = MirrorRig.table(mirror, "t");
