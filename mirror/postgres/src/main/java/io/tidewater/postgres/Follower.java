@@ -84,6 +84,7 @@ final class Follower implements AutoCloseable {
     private volatile long publishedPosition;
     private long receivedNanos = System.nanoTime();
     private volatile long silentNanos;
+    private volatile OptionalLong readingMirrorSince = OptionalLong.empty();
     private int transaction;
     private long lastCommit;
     private String catalogKey;
@@ -115,6 +116,7 @@ final class Follower implements AutoCloseable {
         this.auditor = new Auditor(context.config(), catalog, housekeeper, new Published());
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), start.from(), binary);
+        var lookAhead = new LookAhead(slot.queue());
         this.changes = new ChangeDecoder(
                 catalog,
                 upkeep,
@@ -122,10 +124,10 @@ final class Follower implements AutoCloseable {
                 copier,
                 housekeeper::announce,
                 housekeeper.facts()::doubt,
-                new LookAhead(slot.queue()),
+                lookAhead,
                 RowLimit.of(context.config()),
                 database.messagePrefix());
-        this.streamed = new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes);
+        this.streamed = new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
         this.lastCommit = start.from();
         this.catalogKey = continued.map(Bookmark::catalog).orElse("");
         this.savedRevision = continued.isPresent() ? catalog.revision() : -1;
@@ -173,6 +175,8 @@ final class Follower implements AutoCloseable {
             throw switchToText(e);
         } catch (DatabaseException e) {
             throw e.isMissingFunction() && !lessons.needsText ? switchToText(e) : e;
+        } finally {
+            readingMirrorSince = OptionalLong.empty();
         }
     }
 
@@ -235,6 +239,7 @@ final class Follower implements AutoCloseable {
     }
 
     private Optional<Snapshot> atLastCommit() {
+        readingMirrorSince = OptionalLong.of(readingMirrorSince.orElse(System.nanoTime()));
         return stage == Stage.FOLLOWING
                 ? readers.get().at(new Position(lastCommit + start.positionShift()), Duration.ZERO)
                 : Optional.empty();
@@ -336,6 +341,7 @@ final class Follower implements AutoCloseable {
                 slot.standbyStretches(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
+                Duration.ofNanos(System.nanoTime() - readingMirrorSince.orElse(System.nanoTime())),
                 slot.queue().streamedMessages());
     }
 
@@ -355,6 +361,7 @@ final class Follower implements AutoCloseable {
             long standbyStretches,
             long stalls,
             Duration streamSilence,
+            Duration mirrorRead,
             long streamedMessages) {}
 
     private final class Published implements Auditor.Mirror {

@@ -364,6 +364,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         return standingBy;
     }
 
+    /** See {@link RowIndex#loading}. */
+    Optional<String> indexing() {
+        return Optional.ofNullable(resumed).flatMap(it -> it.index().loading());
+    }
+
     boolean isThrottled() {
         return throttled;
     }

@@ -1,5 +1,11 @@
 package io.tidewater.postgres.disk;
 
+import java.util.Iterator;
+import java.nio.ByteBuffer;
+import java.io.EOFException;
+import com.google.common.primitives.Ints;
+import com.google.common.collect.AbstractIterator;
+import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -84,6 +90,39 @@ public final class Spool implements AutoCloseable {
         } catch (IOException e) {
             throw failed(e);
         }
+    }
+
+    /** The messages that {@link #next} will give, which it leaves in place. Only once that has been called. */
+    public Iterator<byte[]> ahead() {
+        FileChannel channel = requireNonNull(open).channel();
+        return new AbstractIterator<>() {
+            private long left = size;
+
+            @Override
+            protected byte @Nullable [] computeNext() {
+                if (left == 0) {
+                    return endOfData();
+                }
+                try {
+                    long at = channel.size() - left;
+                    byte[] message = read(channel, at + Integer.BYTES, Ints.fromByteArray(read(channel, at, Integer.BYTES)));
+                    left -= Integer.BYTES + message.length;
+                    return message;
+                } catch (IOException e) {
+                    throw failed(e);
+                }
+            }
+        };
+    }
+
+    private static byte[] read(FileChannel channel, long at, int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        while (bytes.hasRemaining()) {
+            if (channel.read(bytes, at + bytes.position()) < 0) {
+                throw new EOFException();
+            }
+        }
+        return bytes.array();
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.tidewater.postgres.stream;
 
+import io.tidewater.postgres.tables.ValueDecoder;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.postgres.disk.Spool;
+import com.google.common.collect.Iterators;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.PartialUpdate;
 import io.tidewater.postgres.tables.UnfitValueException;
@@ -12,19 +16,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Reads the messages that are still queued, so that one look into the mirror serves many updates that omit values. */
+/** Reads the messages that are still to come, so that one look into the mirror serves many updates that omit values. */
 public final class LookAhead {
-    private static final int MAX_KEYS = 500;
+    /** With keys in no order, a look reads most of the table however few they are. */
     private static final int MAX_MESSAGES = 100_000;
 
+    private static final int MAX_KEY_BYTES = 4 << 20;
+
     private final MessageQueue queue;
+    private @Nullable Spool replayed;
 
     public LookAhead(MessageQueue queue) {
         this.queue = queue;
     }
 
-    /** Only a hint: it stops where the columns may change, and at transactions that are still open. */
-    List<byte[]> formerKeys(MirroredTable table, Map<Long, Relation> relations, RowEvents.Scratch scratch) {
+    /** While a streamed transaction's commit is worked through, its spool comes before the queue. */
+    void replaying(@Nullable Spool spool) {
+        replayed = spool;
+    }
+
+    /** Only a hint: it stops at transactions that are still open. */
+    List<byte[]> formerKeys(MirroredTable table, Map<Long, Relation> known, RowEvents.Scratch scratch) {
+        long[] keyBytes = {0};
         List<byte[]> keys = new ArrayList<>();
         var collect = new RowEvents.Changes() {
             @Override
@@ -34,17 +47,26 @@ public final class LookAhead {
 
             @Override
             public boolean accept(MirroredTable table, PartialUpdate update) {
+                keyBytes[0] += update.formerKey().length;
                 return keys.add(update.formerKey());
             }
         };
         var message = new Message();
         Map<Long, Optional<RowEvents>> decoders = new HashMap<>();
-        int seen = 0;
-        for (Iterator<Message> ahead = queue.ahead(message);
-                ahead.hasNext() && keys.size() < MAX_KEYS && seen++ < MAX_MESSAGES; ) {
+        Map<Long, Relation> relations = new HashMap<>(known);
+        Iterator<Message> ahead = replayed == null
+                ? queue.ahead(message)
+                : Iterators.transform(replayed.ahead(), bytes -> message.of(bytes, 0));
+        for (int seen = 0; seen < MAX_MESSAGES && keyBytes[0] < MAX_KEY_BYTES && ahead.hasNext(); seen++) {
             char type = ahead.next().readByte();
-            if (type == 'R' || type == 'S') {
+            if (type == 'S') {
                 break;
+            }
+            message.skip(replayed == null ? 0 : Integer.BYTES); // The subtransaction.
+            if (type == 'R') {
+                Relation relation = Relation.read(message);
+                relations.put(relation.oid(), relation);
+                decoders.remove(relation.oid());
             }
             if (type == 'U') {
                 Optional<RowEvents> events = decoders.computeIfAbsent(
@@ -55,7 +77,7 @@ public final class LookAhead {
                                 .map(cells -> new RowEvents(table, cells, scratch)));
                 try {
                     events.ifPresent(it -> it.decode(type, message, collect));
-                } catch (UnfitValueException _) {
+                } catch (UnfitValueException | ValueDecoder.TextNeeded _) {
                     break;
                 }
             }

@@ -31,6 +31,7 @@ public final class StreamedTransactions implements AutoCloseable {
     private final Catalog catalog;
     private final MirrorWriter mirrorWriter;
     private final ChangeDecoder changes;
+    private final LookAhead lookAhead;
     private final RowEvents.Scratch scratch;
     private final Message spooled = new Message();
     private final Map<Integer, StreamedTransaction> open = new HashMap<>();
@@ -38,12 +39,13 @@ public final class StreamedTransactions implements AutoCloseable {
     private @Nullable StreamedTransaction committing;
 
     public StreamedTransactions(
-            Database database, Path folder, Catalog catalog, MirrorWriter mirrorWriter, ChangeDecoder changes) {
+            Database database, Path folder, Catalog catalog, MirrorWriter mirrorWriter, ChangeDecoder changes, LookAhead lookAhead) {
         this.database = database;
         this.folder = folder;
         this.catalog = catalog;
         this.mirrorWriter = mirrorWriter;
         this.changes = changes;
+        this.lookAhead = lookAhead;
         this.scratch = changes.newScratch();
     }
 
@@ -125,10 +127,12 @@ public final class StreamedTransactions implements AutoCloseable {
     /** Decodes about so many bytes of what waited for the commit, and returns whether that was all. */
     public boolean replay(int bytes) {
         StreamedTransaction transaction = requireNonNull(committing);
+        lookAhead.replaying(transaction.spool);
         for (int replayed = 0; replayed < bytes; ) {
             byte[] message = transaction.spool.next();
             if (message == null) {
                 committing = null;
+                lookAhead.replaying(null);
                 end(transaction);
                 return true;
             }

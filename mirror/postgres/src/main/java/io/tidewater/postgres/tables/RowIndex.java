@@ -1,5 +1,11 @@
 package io.tidewater.postgres.tables;
 
+import java.util.Locale;
+import java.util.Arrays;
+import com.google.common.hash.HashCode;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
+import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
@@ -31,6 +37,8 @@ public final class RowIndex {
     /** A key is the table's id, a 128-bit hash of the row, and the row's id. */
     private static final int CONTENT_BYTES = 20;
 
+    private static final int REMEMBERED_CONTENTS = 100_000;
+
     private static final byte[] NO_VALUE = {};
 
     /** Before a table's oid, the key which says that all its rows are here. */
@@ -38,6 +46,15 @@ public final class RowIndex {
 
     private final JournaledMap map;
     private final Set<Long> coveredOids;
+
+    /**
+     * By content, the least id that may still be here, since ids only rise. A search from zero would step over every
+     * equal row that was removed before.
+     */
+    private final Cache<HashCode, Long> leastIds =
+            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED_CONTENTS).build();
+
+    private volatile Optional<String> loading = Optional.empty();
 
     /** @param coveredOids the tables to cover, to which it adds those that the next index must */
     public RowIndex(JournaledMap map, Set<Long> coveredOids) {
@@ -65,9 +82,26 @@ public final class RowIndex {
                 .filter(table ->
                         covers(table) && !complete.contains(table.source().oid()))
                 .toList();
-        lacking.forEach(table -> load(table, mirror.get()));
+        try {
+            lacking.forEach(table -> load(table, mirror));
+        } finally {
+            loading = Optional.empty();
+        }
         Sets.difference(coveredOids, complete).forEach(oid -> map.restore(completeKey(oid), NO_VALUE));
         return lacking;
+    }
+
+    /** A sentence on the table that is being read from the mirror, if one is. Any thread may ask. */
+    public Optional<String> loading() {
+        return loading;
+    }
+
+    private void noteLoaded(MirroredTable table, long rows) {
+        loading = Optional.of(String.format(
+                Locale.ROOT,
+                "All tables wait while capture indexes the rows of %s, which has no primary key: %,d so far.",
+                table.source(),
+                rows));
     }
 
     public boolean covers(MirroredTable table) {
@@ -84,13 +118,15 @@ public final class RowIndex {
         return news;
     }
 
-    private void load(MirroredTable table, Snapshot mirror) {
+    private void load(MirroredTable table, Supplier<Snapshot> mirror) {
+        long rows = 0;
+        noteLoaded(table, rows);
         deleteRows(table);
         List<Column> columns = table.schema().columns();
         ScanRequest all =
                 ScanRequest.of(table.id(), columns.stream().map(Column::id).toList(), Filter.TRUE);
         Scan.Cursor cursor =
-                mirror.scan(List.of(all), Cancellation.NONE).getFirst().open().cursor();
+                mirror.get().scan(List.of(all), Cancellation.NONE).getFirst().open().cursor();
         var writer = new RowWriter();
         for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
             List<ColumnVector> vectors = batch.columns();
@@ -103,6 +139,8 @@ public final class RowIndex {
                 long id = ((LongVector) vectors.getLast()).get(row);
                 map.restore(key(table, writer.addLong(0).buffer(), 0, writer.length(), id), NO_VALUE);
             }
+            rows += batch.size();
+            noteLoaded(table, rows);
         }
     }
 
@@ -121,11 +159,16 @@ public final class RowIndex {
         byte[] first = key(table, row, offset, length, 0);
         byte[] end = first.clone();
         end[CONTENT_BYTES] = Byte.MAX_VALUE;
+        HashCode content = HashCode.fromBytes(Arrays.copyOf(first, CONTENT_BYTES));
+        ByteBuffer.wrap(first).putLong(CONTENT_BYTES, requireNonNullElse(leastIds.getIfPresent(content), 0L));
         Optional<byte[]> found = map.firstKey(first, end);
-        found.ifPresent(key -> map.change(key, NO_VALUE, null));
-        return found.stream()
-                .mapToLong(key -> ByteBuffer.wrap(key).getLong(CONTENT_BYTES))
-                .findFirst();
+        if (found.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        map.change(found.get(), NO_VALUE, null);
+        long id = ByteBuffer.wrap(found.get()).getLong(CONTENT_BYTES);
+        leastIds.put(content, id + 1);
+        return OptionalLong.of(id);
     }
 
     void clear(MirroredTable table) {
