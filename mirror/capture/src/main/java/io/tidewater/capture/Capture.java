@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import com.google.common.base.Throwables;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.UserError;
@@ -146,6 +147,7 @@ public final class Capture {
 
     private void failed(Throwable cause) {
         stop();
+        Throwables.throwIfInstanceOf(cause, Error.class); // From a task. It ends the process, as it would on this thread.
         boolean expected =
                 cause instanceof UserError || cause instanceof StoreException || cause instanceof FencedException;
         String reason = switch (cause) {

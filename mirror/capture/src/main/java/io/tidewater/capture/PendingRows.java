@@ -33,6 +33,7 @@ final class PendingRows {
 
     void update(MetalogEntry published) {
         if (poll.isDone() && environment.nanoTime() - nextPollNanos >= 0) {
+            poll.join(); // Throws if it died of an Error.
             nextPollNanos = environment.nanoTime() + POLL_INTERVAL.toNanos();
             poll = CompletableFuture.runAsync(this::poll, environment.io());
         }

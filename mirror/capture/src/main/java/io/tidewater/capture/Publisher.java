@@ -209,10 +209,16 @@ final class Publisher {
     /** Asks the source what it has acknowledged, now that the slot exists. A failure only leaves the last answer standing. */
     private void inquire(LogSlot slot) {
         if (inquiry.isDone() && !stopped) {
-            inquiry = CompletableFuture.runAsync(
-                    () -> source.acknowledgedPosition()
-                            .ifPresent(position -> freshness = Optional.of(new Freshness(slot, position))),
-                    environment.io());
+            inquiry.join(); // Throws if it died of an Error.
+            inquiry = CompletableFuture.runAsync(() -> ask(slot), environment.io());
+        }
+    }
+
+    private void ask(LogSlot slot) {
+        try {
+            source.acknowledgedPosition().ifPresent(position -> freshness = Optional.of(new Freshness(slot, position)));
+        } catch (RuntimeException _) {
+            // The next entry asks again.
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.capture;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Consumer;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidewater.capture.PublishedLog.MIRROR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -342,6 +345,30 @@ class CaptureTest {
 
         assertThat(published().head().through().value()).isEqualTo(1);
         assertThat(capture.report().problems()).singleElement().asString().contains("key column holds NULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"changes/", "applied rows"})
+    void anErrorInABackgroundTaskIsNotSwallowed(String where) {
+        var error = new OutOfMemoryError("unable to create native thread");
+        Consumer<String> passing = place -> {
+            if (place.startsWith(where)) {
+                throw error;
+            }
+        };
+        var failing = new FaultyStore(store, (verb, key) -> {
+            passing.accept(verb == FaultyStore.Verb.CREATE ? key : "");
+            return FaultyStore.Fault.NONE;
+        });
+        createTable(source);
+        insert(source, 2, 0, 1);
+        source.commit(2);
+        var worker = new Capture(environment, failing, MIRROR, source, OPTIONS, () -> {
+            passing.accept("applied rows");
+            return 0;
+        });
+
+        assertThatThrownBy(() -> run(worker, Duration.ofSeconds(5))).isSameAs(error);
     }
 
     private static void createTable(ScriptedSource source) {

@@ -35,11 +35,13 @@ public final class PostgresCaptureNode implements Node {
     private static final Duration NOTABLE_STREAM_SILENCE = Duration.ofSeconds(20);
 
     private final NodeContext context;
+    private final WatchedStore store;
     private final PostgresSource source;
     private final CaptureWorker capture;
 
     private PostgresCaptureNode(NodeContext context, WatchedStore store) {
         this.context = context;
+        this.store = store;
         this.source = new PostgresSource(context, store);
         this.capture = CaptureWorker.start(context, store, source);
         register(context.metrics());
@@ -110,7 +112,7 @@ public final class PostgresCaptureNode implements Node {
     public NodeReport report() {
         NodeReport captured = capture.report();
         if (source.isStandingBy()) {
-            return new NodeReport(true, false, List.of());
+            return new NodeReport(true, false, store.isLost() ? List.of("It stands by, but its requests to the store have been failing.") : List.of());
         }
         List<String> problems = new ArrayList<>(captured.problems());
         if (source.isCreatingSlot()) {

@@ -7,23 +7,31 @@ import io.tidewater.objects.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Tells from capture's own requests whether this node has lost the store. A slow request that succeeds is no sign of that. */
 final class WatchedStore implements ObjectStore {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** Since when all requests of one kind have failed. */
+    /** A node that stands by writes nothing, and so cannot show that it could again. */
+    private static final Duration MEMORY = Duration.ofMinutes(1);
+
+    /** The requests of one kind that have failed since the last success. */
     private static final class Failures {
-        private OptionalLong sinceNanos = OptionalLong.empty();
+        private boolean any;
+        private long firstNanos;
+        private long lastNanos;
 
         synchronized void note(boolean failed) {
-            sinceNanos = failed ? OptionalLong.of(sinceNanos.orElse(System.nanoTime())) : OptionalLong.empty();
+            long now = System.nanoTime();
+            firstNanos = any ? firstNanos : now;
+            lastNanos = now;
+            any = failed;
         }
 
         synchronized boolean haveLasted() {
-            return sinceNanos.isPresent() && System.nanoTime() - sinceNanos.getAsLong() > PATIENCE.toNanos();
+            long now = System.nanoTime();
+            return any && now - firstNanos > PATIENCE.toNanos() && now - lastNanos < MEMORY.toNanos();
         }
     }
 

@@ -121,6 +121,7 @@ class SecondNodeTest extends OnEachVersion {
 
             assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
             assertThat(rig.report().leader()).isTrue();
+            assertThat(first.report().problems()).isNotEmpty();
         }
     }
 
