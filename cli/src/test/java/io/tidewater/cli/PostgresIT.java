@@ -1,20 +1,17 @@
 package io.tidewater.cli;
 
-import java.util.UUID;
-import java.util.Optional;
-import java.util.Map;
-import io.tidewater.table.metalog.MetalogEntry;
-import io.tidewater.table.metalog.Metalog;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.log.Epoch;
-import io.tidewater.base.Environment;
-import io.tidewater.base.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.log.Epoch;
+import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.testkit.TestMinio;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
@@ -22,7 +19,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,7 +117,9 @@ class PostgresIT {
             assertThat(cluster.run("up", "--set", "source.guard=off").err()).contains("The store is empty");
             assertThat(wrong.list("", "", 1)).isEmpty();
             assertThat(TestCluster.rows(
-                            source, "SELECT %s.settings() ->> 'guard'".formatted(Database.of(right).name())))
+                            source,
+                            "SELECT %s.settings() ->> 'guard'"
+                                    .formatted(Database.of(right).name())))
                     .as("the bound does not wait for the store")
                     .containsExactly("false");
 

@@ -1,9 +1,5 @@
 package io.tidewater.cli.cluster;
 
-import io.tidewater.postgres.database.IncludedTables;
-import io.tidewater.postgres.database.OtherMirror;
-import io.tidewater.postgres.SlotClaim;
-import io.tidewater.objects.ObjectStore;
 import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -11,12 +7,16 @@ import io.tidewater.base.Gauges;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.SlotClaim;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.IncludedTables;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.InstalledSettings;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.LogBound;
+import io.tidewater.postgres.database.OtherMirror;
 import io.tidewater.postgres.database.Readiness;
 import io.tidewater.postgres.database.Slot;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.tidewater.cli.cluster;
 
-import io.tidewater.table.metalog.Metalog;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Role;
@@ -9,6 +8,7 @@ import io.tidewater.base.UserError;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
+import io.tidewater.table.metalog.Metalog;
 
 /** Checks the outside services that a cluster names, before anything is written or started. */
 public final class Preflight {

@@ -1,10 +1,10 @@
 package io.tidewater.cli.command;
 
-import io.tidewater.cli.cluster.Preflight;
 import io.tidewater.base.Role;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cli.cluster.PostgresMirror;
+import io.tidewater.cli.cluster.Preflight;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,6 +1,5 @@
 package io.tidewater.cli.command;
 
-import io.tidewater.table.metalog.Metalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.ClusterConfig;
@@ -15,6 +14,7 @@ import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.User;
+import io.tidewater.table.metalog.Metalog;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

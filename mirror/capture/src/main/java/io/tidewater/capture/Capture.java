@@ -147,7 +147,8 @@ public final class Capture {
 
     private void failed(Throwable cause) {
         stop();
-        Throwables.throwIfInstanceOf(cause, Error.class); // From a task. It ends the process, as it would on this thread.
+        Throwables.throwIfInstanceOf(
+                cause, Error.class); // From a task. It ends the process, as it would on this thread.
         boolean expected =
                 cause instanceof UserError || cause instanceof StoreException || cause instanceof FencedException;
         String reason = switch (cause) {

@@ -1,10 +1,8 @@
 package io.tidewater.capture;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Consumer;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidewater.capture.PublishedLog.MIRROR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -28,12 +26,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CaptureTest {
     /** Batches of about a hundred rows. */

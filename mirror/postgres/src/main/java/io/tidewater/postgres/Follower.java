@@ -127,7 +127,8 @@ final class Follower implements AutoCloseable {
                 lookAhead,
                 RowLimit.of(context.config()),
                 database.messagePrefix());
-        this.streamed = new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
+        this.streamed =
+                new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
         this.lastCommit = start.from();
         this.catalogKey = continued.map(Bookmark::catalog).orElse("");
         this.savedRevision = continued.isPresent() ? catalog.revision() : -1;

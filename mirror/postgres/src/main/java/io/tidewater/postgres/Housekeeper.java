@@ -1,6 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.OtherMirror;
 import com.google.common.collect.Sets;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.copy.Copier;
@@ -8,6 +7,7 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.database.OtherMirror;
 import io.tidewater.postgres.database.RestartPoints;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.facts.Facts;
@@ -44,7 +44,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private static final int TICKS_PER_LOOK_AT_TABLES = 10;
 
     /** What the database last said. */
-    record Health(long endOfLog, Slot slot, Collection<String> tablesOutOfReach, List<OtherMirror> others, long nanoTime) {}
+    record Health(
+            long endOfLog, Slot slot, Collection<String> tablesOutOfReach, List<OtherMirror> others, long nanoTime) {}
 
     private final Links links;
     private final Facts facts;

@@ -1,10 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.DatabaseException;
-import io.tidewater.postgres.database.LogBound;
-import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Link;
-import io.tidewater.postgres.database.OtherMirror;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -15,7 +10,12 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.LogBound;
+import io.tidewater.postgres.database.OtherMirror;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -112,7 +112,12 @@ public final class PostgresCaptureNode implements Node {
     public NodeReport report() {
         NodeReport captured = capture.report();
         if (source.isStandingBy()) {
-            return new NodeReport(true, false, store.isLost() ? List.of("It stands by, but its requests to the store have been failing.") : List.of());
+            return new NodeReport(
+                    true,
+                    false,
+                    store.isLost()
+                            ? List.of("It stands by, but its requests to the store have been failing.")
+                            : List.of());
         }
         List<String> problems = new ArrayList<>(captured.problems());
         if (source.isCreatingSlot()) {
@@ -169,7 +174,10 @@ public final class PostgresCaptureNode implements Node {
                     "After %d MB more of log, max_slot_wal_keep_size makes PostgreSQL give up the slot, and every table is copied again."
                             .formatted(Math.max(0, headroom) >> 20));
         }
-        health.others().stream().filter(OtherMirror::isNearItsBound).map(OtherMirror::describe).forEach(warnings::add);
+        health.others().stream()
+                .filter(OtherMirror::isNearItsBound)
+                .map(OtherMirror::describe)
+                .forEach(warnings::add);
         health.tablesOutOfReach().stream().limit(MAX_TABLES_NAMED).forEach(warnings::add);
         return warnings;
     }

@@ -1,7 +1,5 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.IncludedTables;
-import io.tidewater.postgres.stream.SlotReader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -14,12 +12,14 @@ import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.IncludedTables;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.postgres.disk.JournaledMap;
 import io.tidewater.postgres.disk.RecentValues;
+import io.tidewater.postgres.stream.SlotReader;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirrorWriter;
 import io.tidewater.postgres.tables.MirroredTable;

@@ -22,9 +22,11 @@ public final class SlotClaim {
         boolean hasSlot = Slot.find(link).isPresent();
         if (Metalog.chain(store, Environment.SYSTEM, config.id()).head().isEmpty()
                 && hasSlot
-                && Retries.call(Environment.SYSTEM, () -> store.get(key(config))).isEmpty()) {
-            throw new UserError(link.named(
-                    "The store is empty, but the replication slot @mirror@ holds log for a mirror that has been running. Check store.url. If that mirror is gone for good, run `tidewater postgres uninstall` and `tidewater postgres install`."));
+                && Retries.call(Environment.SYSTEM, () -> store.get(key(config)))
+                        .isEmpty()) {
+            throw new UserError(
+                    link.named(
+                            "The store is empty, but the replication slot @mirror@ holds log for a mirror that has been running. Check store.url. If that mirror is gone for good, run `tidewater postgres uninstall` and `tidewater postgres install`."));
         }
     }
 

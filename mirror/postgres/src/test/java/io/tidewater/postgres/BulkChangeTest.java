@@ -24,7 +24,8 @@ class BulkChangeTest extends OnEachVersion {
 
         rig.assertMirrored();
         assertThat(rig.report().gauge("streamed_changes_total").orElseThrow()).isPositive();
-        assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow()).isEqualTo(1);
+        assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow())
+                .isEqualTo(1);
     }
 
     /** Stepping over the rows that went before would take five billion steps. */
@@ -32,7 +33,9 @@ class BulkChangeTest extends OnEachVersion {
     void manyEqualRowsAreDeleted() {
         rig.sql("CREATE TABLE hits AS SELECT 1 AS n FROM generate_series(1, 100000)");
         rig.start();
-        rig.sql("DELETE FROM hits; INSERT INTO hits VALUES (1), (1)", "DELETE FROM hits WHERE ctid = (SELECT min(ctid) FROM hits)");
+        rig.sql(
+                "DELETE FROM hits; INSERT INTO hits VALUES (1), (1)",
+                "DELETE FROM hits WHERE ctid = (SELECT min(ctid) FROM hits)");
         assertThat(rig.contents().get("hits")).containsExactly("1");
     }
 

@@ -1,19 +1,19 @@
 package io.tidewater.postgres;
 
-import io.tidewater.postgres.database.Slot;
-import io.tidewater.postgres.database.Installation;
-import io.tidewater.base.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.LogBound;
+import io.tidewater.postgres.database.Slot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;

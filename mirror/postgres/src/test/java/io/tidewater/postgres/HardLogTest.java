@@ -1,18 +1,18 @@
 package io.tidewater.postgres;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.net.Socket;
-import io.tidewater.testkit.Programs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Programs;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,7 +41,9 @@ class HardLogTest extends OnEachVersion {
         rig.startCapture();
 
         assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1", "2", "3"), "files", List.of("1")));
-        assertThat(MirrorRig.table(rig.settled(), "t")).as("it was not copied again").isEqualTo(untouched);
+        assertThat(MirrorRig.table(rig.settled(), "t"))
+                .as("it was not copied again")
+                .isEqualTo(untouched);
         assertThat(rig.report().gauge("catch_ups_total").orElseThrow() > 0).isEqualTo(catchUpBacklog.equals("8MB"));
         assertThat(rig.report().gauge("failed_catch_ups_total").orElseThrow()).isZero();
         assertThat(allocatedByTheReceiver()).isLessThan(LARGE_BYTES / 2);
@@ -52,7 +54,8 @@ class HardLogTest extends OnEachVersion {
     void theStreamsReceiveBufferIsLeftToTheKernel() throws IOException {
         rig.start();
         String port = rig.query("SELECT client_port FROM pg_stat_replication").getFirst();
-        Matcher buffer = Pattern.compile("\\brb(\\d+)").matcher(Programs.run(List.of("ss", "-tmn", "sport", "=", port)));
+        Matcher buffer =
+                Pattern.compile("\\brb(\\d+)").matcher(Programs.run(List.of("ss", "-tmn", "sport", "=", port)));
         assertThat(buffer.find()).isTrue();
         try (var untouched = new Socket()) {
             // Java reports half of what the kernel does.
@@ -83,8 +86,10 @@ class HardLogTest extends OnEachVersion {
         Eventually.until("the mirror has gone on", () -> {
             var mirror = rig.published();
             TableSchema table = MirrorRig.table(mirror, "t");
-            return MirrorRig.isReadable(mirror, table) && MirrorRig.rows(mirror, table).size() == 2;
+            return MirrorRig.isReadable(mirror, table)
+                    && MirrorRig.rows(mirror, table).size() == 2;
         });
-        assertThat(MirrorRig.rows(rig.published(), MirrorRig.table(rig.published(), "t"))).containsExactly("1|fine", "2|fine");
+        assertThat(MirrorRig.rows(rig.published(), MirrorRig.table(rig.published(), "t")))
+                .containsExactly("1|fine", "2|fine");
     }
 }

@@ -58,7 +58,8 @@ class MistypedSettingsTest extends OnEachVersion {
                 new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM), store)) {
             Eventually.until(
                     "it has tried",
-                    () -> node.report().leader() || String.join(" ", node.report().problems()).contains("has stopped"));
+                    () -> node.report().leader()
+                            || String.join(" ", node.report().problems()).contains("has stopped"));
             return String.join(" ", node.report().problems());
         }
     }

@@ -1,30 +1,30 @@
 package io.tidewater.postgres;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.nio.file.Path;
-import io.tidewater.testkit.TestNodes;
-import io.tidewater.testkit.FaultyStore;
-import io.tidewater.postgres.database.SlotLease;
-import io.tidewater.base.Role;
-import io.tidewater.base.Node;
-import io.tidewater.base.ClusterConfig;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Role;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
+import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.TestNodes;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Two capture nodes on one database. The slot looks unused while the first catches up or resumes. */
 class SecondNodeTest extends OnEachVersion {
@@ -116,7 +116,8 @@ class SecondNodeTest extends OnEachVersion {
             Eventually.until("the first serves", () -> first.report().serving());
             List<TableSchema> tables = rig.published().tables();
             rig.startCapture();
-            own.follow((verb, _) -> verb == FaultyStore.Verb.CREATE ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE);
+            own.follow(
+                    (verb, _) -> verb == FaultyStore.Verb.CREATE ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE);
             rig.sql("INSERT INTO t VALUES (1)");
 
             assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
@@ -140,6 +141,7 @@ class SecondNodeTest extends OnEachVersion {
 
     private PostgresSource source() {
         return new PostgresSource(
-                new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM), new WatchedStore(rig.store));
+                new NodeContext(rig.config(), rig.config().nodes().getFirst(), false, Environment.SYSTEM),
+                new WatchedStore(rig.store));
     }
 }

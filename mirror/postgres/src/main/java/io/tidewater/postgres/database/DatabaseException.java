@@ -1,9 +1,9 @@
 package io.tidewater.postgres.database;
 
-import java.util.regex.Pattern;
 import io.tidewater.base.UserError;
 import io.tidewater.pgwire.SqlState;
 import java.sql.SQLException;
+import java.util.regex.Pattern;
 
 /** PostgreSQL refused a request or could not be reached. */
 public final class DatabaseException extends UserError {

@@ -19,8 +19,8 @@ public final class IncludedTables {
                         "SELECT EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@mirror@')")) {
             return;
         }
-        String inForce = link.one(
-                "SELECT coalesce(@mirror@.settings() ->> 'include_tables', '^()$')", row -> row.getString(1));
+        String inForce =
+                link.one("SELECT coalesce(@mirror@.settings() ->> 'include_tables', '^()$')", row -> row.getString(1));
         List<String> items = Patterns.items(config.get(Settings.SOURCE_TABLES));
         for (String item : items.isEmpty() ? List.of("") : items) {
             String expression = Patterns.tables(item);

@@ -1,6 +1,5 @@
 package io.tidewater.postgres.database;
 
-import org.postgresql.copy.CopyOut;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.sql.Connection;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.util.HostSpec;
 

@@ -24,8 +24,7 @@ public record OtherMirror(String slot, boolean isRead, long backlog, double used
                   LEFT JOIN (pg_proc JOIN pg_namespace n ON n.oid = pronamespace) ON nspname = slot_name AND proname = 'settings' AND pronargs = 0,
                   pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) backlog, pg_wal_lsn_diff(pg_current_wal_lsn(), restart_lsn) held
                 WHERE slot_name ~ '^tidewater_[0-9a-f]{12}$' AND slot_name <> '@mirror@' AND database = current_database() AND wal_status <> 'lost'
-                ORDER BY 1""",
-                row -> new OtherMirror(row.getString(1), row.getBoolean(2), row.getLong(3), row.getDouble(4)));
+                ORDER BY 1""", row -> new OtherMirror(row.getString(1), row.getBoolean(2), row.getLong(3), row.getDouble(4)));
     }
 
     public boolean isNearItsBound() {

@@ -7,41 +7,34 @@ import java.util.concurrent.ThreadLocalRandom;
  * session locks a random key of a range, and holds this lock if it then sees no peer with a key of that range. Of two
  * that try at once, at least one sees the other.
  */
-enum PeerLock {
-    LEASE(0);
-
+final class PeerLock {
     private static final long KEYS = 1L << 32;
 
-    private final int range;
+    private PeerLock() {}
 
-    PeerLock(int range) {
-        this.range = range;
-    }
-
-    /** It lasts until {@link #releaseAll}, or the end of the session. */
-    boolean tryTake(Link link) {
+    /** It lasts until {@link #release}, or the end of the session. */
+    static boolean tryTake(Link link) {
         long key = ThreadLocalRandom.current().nextLong(KEYS);
-        if (isHeldByPeer(link)
-                || !link.test("SELECT pg_try_advisory_lock(hashtextextended('@mirror@', ?) # ?)", range, key)) {
+        if (isHeldByPeer(link) || !link.test("SELECT pg_try_advisory_lock(hashtextextended('@mirror@', 0) # ?)", key)) {
             return false;
         }
         if (isHeldByPeer(link)) {
-            link.update("SELECT pg_advisory_unlock(hashtextextended('@mirror@', ?) # ?)", range, key);
+            link.update("SELECT pg_advisory_unlock(hashtextextended('@mirror@', 0) # ?)", key);
             return false;
         }
         return true;
     }
 
-    static void releaseAll(Link link) {
+    static void release(Link link) {
         link.update("SELECT pg_advisory_unlock_all()");
     }
 
-    private boolean isHeldByPeer(Link link) {
+    private static boolean isHeldByPeer(Link link) {
         return link.test("""
                 SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
                   WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND pid <> pg_backend_pid() AND datname = current_database()
-                    AND classid::bigint = (hashtextextended('@mirror@', ?) >> 32) & 4294967295
+                    AND classid::bigint = (hashtextextended('@mirror@', 0) >> 32) & 4294967295
                     AND (usename = session_user
-                      OR pg_has_role(usesysid, (SELECT nspowner FROM pg_namespace WHERE nspname = '@mirror@'), 'MEMBER')))""", range);
+                      OR pg_has_role(usesysid, (SELECT nspowner FROM pg_namespace WHERE nspname = '@mirror@'), 'MEMBER')))""");
     }
 }

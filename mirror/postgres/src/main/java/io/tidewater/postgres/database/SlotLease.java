@@ -1,11 +1,11 @@
 package io.tidewater.postgres.database;
 
-import java.util.function.BooleanSupplier;
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 
 /**
  * The right to read and replace the slot, as a {@link PeerLock}. The slot's own {@code active} flag will not do: it is
@@ -46,7 +46,7 @@ public final class SlotLease implements AutoCloseable {
     private boolean lock() {
         // A holder that is frozen or cut off loses the lock.
         link.run("SET idle_session_timeout = '5s'; SET idle_in_transaction_session_timeout = '5s'");
-        if (!UNTIL_LOCKED.poll(Environment.SYSTEM, () -> PeerLock.LEASE.tryTake(link), Boolean::booleanValue)) {
+        if (!UNTIL_LOCKED.poll(Environment.SYSTEM, () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
             return false;
         }
         // Its senders and their slots would outlast that by a minute.
@@ -82,11 +82,11 @@ public final class SlotLease implements AutoCloseable {
     /** Returns whether it is still held. */
     private boolean renew(boolean held) {
         if (unfit.getAsBoolean()) {
-            PeerLock.releaseAll(link);
+            PeerLock.release(link);
             return false;
         }
         if (!held) {
-            return PeerLock.LEASE.tryTake(link);
+            return PeerLock.tryTake(link);
         }
         try {
             link.run("SELECT");

@@ -1,26 +1,26 @@
 package io.tidewater.postgres.disk;
 
-import java.util.Iterator;
-import java.nio.ByteBuffer;
-import java.io.EOFException;
-import com.google.common.primitives.Ints;
-import com.google.common.collect.AbstractIterator;
-import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.primitives.Ints;
 import io.tidewater.base.UserError;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** Messages that wait in a local file, which not even a crash leaves behind. All are written before any is read. */
@@ -105,7 +105,8 @@ public final class Spool implements AutoCloseable {
                 }
                 try {
                     long at = channel.size() - left;
-                    byte[] message = read(channel, at + Integer.BYTES, Ints.fromByteArray(read(channel, at, Integer.BYTES)));
+                    byte[] message =
+                            read(channel, at + Integer.BYTES, Ints.fromByteArray(read(channel, at, Integer.BYTES)));
                     left -= Integer.BYTES + message.length;
                     return message;
                 } catch (IOException e) {

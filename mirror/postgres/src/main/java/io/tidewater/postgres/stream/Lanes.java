@@ -1,9 +1,9 @@
 package io.tidewater.postgres.stream;
 
-import io.tidewater.postgres.database.CopyStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.CopyStream;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.stream;
 
-import io.tidewater.postgres.database.CopyStream;
 import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.CopyStream;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
@@ -64,7 +64,12 @@ final class LiveStream {
     }
 
     /** Returns once {@code isOver}, or once {@code hasFallenBehind}, which is asked only about twice a second. */
-    void readInto(MessageQueue queue, Intake intake, StallWatch watch, BooleanSupplier isOver, BooleanSupplier hasFallenBehind)
+    void readInto(
+            MessageQueue queue,
+            Intake intake,
+            StallWatch watch,
+            BooleanSupplier isOver,
+            BooleanSupplier hasFallenBehind)
             throws SQLException, InterruptedException {
         MessageQueue.Stalled stalled = this::sendFeedback; // Or PostgreSQL would hang up.
         long askedNanos = System.nanoTime();

@@ -1,12 +1,11 @@
 package io.tidewater.postgres.stream;
 
-import io.tidewater.postgres.tables.ValueDecoder;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.postgres.disk.Spool;
 import com.google.common.collect.Iterators;
+import io.tidewater.postgres.disk.Spool;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.PartialUpdate;
 import io.tidewater.postgres.tables.UnfitValueException;
+import io.tidewater.postgres.tables.ValueDecoder;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the messages that are still to come, so that one look into the mirror serves many updates that omit values. */
 public final class LookAhead {

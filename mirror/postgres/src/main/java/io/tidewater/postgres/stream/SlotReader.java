@@ -1,8 +1,8 @@
 package io.tidewater.postgres.stream;
 
-import io.tidewater.base.Environment;
 import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Settings;
 import io.tidewater.capture.ResumeRequest;
@@ -174,7 +174,8 @@ public final class SlotReader implements AutoCloseable {
                                 || (mute && isWorthAdvancing(confirmedBefore)));
             } catch (SQLException e) {
                 watch.stall()
-                        .ifPresentOrElse(this::noteStall, () -> noteFailure(new DatabaseException(e), streaming, control));
+                        .ifPresentOrElse(
+                                this::noteStall, () -> noteFailure(new DatabaseException(e), streaming, control));
             }
         }
     }

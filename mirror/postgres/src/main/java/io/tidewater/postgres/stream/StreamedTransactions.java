@@ -39,7 +39,12 @@ public final class StreamedTransactions implements AutoCloseable {
     private @Nullable StreamedTransaction committing;
 
     public StreamedTransactions(
-            Database database, Path folder, Catalog catalog, MirrorWriter mirrorWriter, ChangeDecoder changes, LookAhead lookAhead) {
+            Database database,
+            Path folder,
+            Catalog catalog,
+            MirrorWriter mirrorWriter,
+            ChangeDecoder changes,
+            LookAhead lookAhead) {
         this.database = database;
         this.folder = folder;
         this.catalog = catalog;

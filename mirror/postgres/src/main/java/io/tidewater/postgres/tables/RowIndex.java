@@ -1,12 +1,11 @@
 package io.tidewater.postgres.tables;
 
-import java.util.Locale;
-import java.util.Arrays;
-import com.google.common.hash.HashCode;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.tidewater.capture.ResumeRequest;
@@ -22,8 +21,10 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -51,8 +52,10 @@ public final class RowIndex {
      * By content, the least id that may still be here, since ids only rise. A search from zero would step over every
      * equal row that was removed before.
      */
-    private final Cache<HashCode, Long> leastIds =
-            CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED_CONTENTS).build();
+    private final Cache<HashCode, Long> leastIds = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(REMEMBERED_CONTENTS)
+            .build();
 
     private volatile Optional<String> loading = Optional.empty();
 
@@ -125,8 +128,11 @@ public final class RowIndex {
         List<Column> columns = table.schema().columns();
         ScanRequest all =
                 ScanRequest.of(table.id(), columns.stream().map(Column::id).toList(), Filter.TRUE);
-        Scan.Cursor cursor =
-                mirror.get().scan(List.of(all), Cancellation.NONE).getFirst().open().cursor();
+        Scan.Cursor cursor = mirror.get()
+                .scan(List.of(all), Cancellation.NONE)
+                .getFirst()
+                .open()
+                .cursor();
         var writer = new RowWriter();
         for (Batch batch = cursor.next(); batch != null; batch = cursor.next()) {
             List<ColumnVector> vectors = batch.columns();

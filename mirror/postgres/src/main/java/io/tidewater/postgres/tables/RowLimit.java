@@ -9,7 +9,8 @@ public record RowLimit(long bytes) {
     private static final int HEAP_FOR_EACH_MESSAGE_BYTE = 8;
 
     public static RowLimit of(ClusterConfig config) {
-        long heap = Math.min(captureHeap(config), config.get(Settings.APPLY_HEAP).orElse(Long.MAX_VALUE));
+        long heap =
+                Math.min(captureHeap(config), config.get(Settings.APPLY_HEAP).orElse(Long.MAX_VALUE));
         return new RowLimit(heap / HEAP_FOR_EACH_BYTE);
     }
 
@@ -19,7 +20,9 @@ public record RowLimit(long bytes) {
     }
 
     private static long captureHeap(ClusterConfig config) {
-        return Math.min(Runtime.getRuntime().maxMemory(), config.get(Settings.CAPTURE_HEAP).orElse(Long.MAX_VALUE));
+        return Math.min(
+                Runtime.getRuntime().maxMemory(),
+                config.get(Settings.CAPTURE_HEAP).orElse(Long.MAX_VALUE));
     }
 
     /** The heap that a row needs. */
