@@ -132,7 +132,7 @@ class AgreementIT {
 
         cluster.run("start", "query-2").succeeded();
 
-        assertThat(cluster.local().status().nodes())
+        assertThat(cluster.reports())
                 .filteredOn(node -> node.name().equals("query-2"))
                 .singleElement()
                 .satisfies(node -> assertThat(

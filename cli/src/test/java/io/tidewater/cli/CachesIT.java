@@ -75,7 +75,7 @@ class CachesIT {
                     change(writer, sessions);
                     compare(queries, sessions);
                 }
-                assertThat(cluster.local().status().nodes())
+                assertThat(cluster.reports())
                         .anyMatch(node -> node.gauges()
                                         .getOrDefault("result_cache_hits_total", 0)
                                         .longValue()

@@ -180,7 +180,7 @@ class IcebergIT {
     }
 
     private static long bytesThroughCatalog() {
-        return cluster.local().status().nodes().stream()
+        return cluster.reports().stream()
                 .mapToLong(node -> node.gauges()
                         .getOrDefault("catalog_file_bytes_total", 0)
                         .longValue())

@@ -141,7 +141,7 @@ class LookupsIT {
     }
 
     private static long lookups(TestCluster cluster) {
-        return cluster.local().status().nodes().stream()
+        return cluster.reports().stream()
                 .mapToLong(node ->
                         node.gauges().getOrDefault("key_lookups_total", 0).longValue())
                 .sum();

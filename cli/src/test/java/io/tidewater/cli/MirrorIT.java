@@ -10,7 +10,9 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.testkit.Eventually;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -122,9 +124,13 @@ class MirrorIT {
 
     @Test
     void statusHasTheFixedFields() throws IOException {
-        cluster.awaitStatus(ClusterStatus::healthy);
-        var status =
-                Json.MAPPER.readTree(cluster.run("status", "--json").succeeded().out());
+        // A busy node may miss the short wait of any one call.
+        var output = new AtomicReference<TestCluster.Output>();
+        Eventually.until("the command finds the cluster healthy", () -> {
+            output.set(cluster.run("status", "--json"));
+            return output.get().exitCode() == 0;
+        });
+        var status = Json.MAPPER.readTree(output.get().out());
         assertThat(status.fieldNames())
                 .toIterable()
                 .contains(

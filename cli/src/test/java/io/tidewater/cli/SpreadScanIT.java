@@ -103,7 +103,7 @@ class SpreadScanIT {
     }
 
     private static double gauge(TestCluster cluster, String node, String name) {
-        return cluster.local().status().nodes().stream()
+        return cluster.reports().stream()
                 .filter(status -> status.name().equals(node))
                 .mapToDouble(status ->
                         Objects.requireNonNull(status.gauges().get(name)).doubleValue())

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
@@ -178,6 +179,11 @@ public final class TestCluster implements AutoCloseable {
                 ResultSet result = statement.executeQuery(sql)) {
             return ResultRows.of(result);
         }
+    }
+
+    /** Every node's report. A busy node may miss the short wait of one {@code status}, and then shows no gauges. */
+    public List<NodeStatus> reports() {
+        return awaitStatus(status -> status.nodes().stream().allMatch(NodeStatus::up)).nodes();
     }
 
     public ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {

@@ -1,0 +1,9 @@
+# Cluster tests that leaned on a second or two
+
+**How it showed.** Only by reading. `status` gives each node 2 s, and shows no gauges for one that misses them.
+
+**Fix.** Tests that read gauges wait for a report from every node (`TestCluster.reports`), and `MirrorIT` waits for the command itself to find the cluster healthy. Their assertions are unchanged.
+
+**Cleared.** `ScenarioIT` and `HistoryIT` demand a checked answer from a run of 2 s. The analysts go on until they have seen the last commit, for up to 30 s, which is the promise itself.
+
+**Left.** With PostgreSQL the benchmark checks totals and `verify`, but no sampled answer, since its writers do not learn their commits' exact positions. `CasesIT`, `CachesIT` and `chaos` check answers there.
