@@ -183,7 +183,8 @@ public final class TestCluster implements AutoCloseable {
 
     /** Every node's report. A busy node may miss the short wait of one {@code status}, and then shows no gauges. */
     public List<NodeStatus> reports() {
-        return awaitStatus(status -> status.nodes().stream().allMatch(NodeStatus::up)).nodes();
+        return awaitStatus(status -> status.nodes().stream().allMatch(NodeStatus::up))
+                .nodes();
     }
 
     public ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {

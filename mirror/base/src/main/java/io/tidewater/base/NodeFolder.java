@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,20 +40,21 @@ public final class NodeFolder {
 
     /**
      * Names for what this process holds, each of which another process can hold only once this one is dead: the folder's
-     * lock; its port under this kernel, which outlasts a wiped folder; and the folder together with its IP address, which
-     * outlasts a reboot.
+     * lock; that lock on this IP address, which outlasts a new port or host name; its port under this kernel, which outlasts a
+     * wiped folder; and the folder together with its IP address and port, which outlasts a reboot.
      *
-     * @param listening an IP address and port on which the process listens for as long as it runs
+     * @param bound where the process listens for as long as it runs
      */
-    public static List<UUID> claims(NodeSpec node, String listening) {
+    public static List<UUID> claims(NodeSpec node, InetSocketAddress bound) {
+        String host = bound.getAddress().getHostAddress();
+        String listening = host + ":" + bound.getPort();
         UUID lock = claim(node);
         Path file = node.dataDir().resolve(LOCK);
         try {
             String port = Files.readString(BOOT_ID) + Files.readSymbolicLink(NETWORK) + listening;
             String folder =
                     Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "creationTime") + listening;
-            return List.of(
-                    lock, UUID.nameUUIDFromBytes(port.getBytes(UTF_8)), UUID.nameUUIDFromBytes(folder.getBytes(UTF_8)));
+            return List.of(lock, name(identity(file) + host), name(port), name(folder));
         } catch (IOException e) {
             throw new UserError("Cannot use the data folder of %s: %s".formatted(node.name(), e), e);
         }
@@ -69,12 +71,19 @@ public final class NodeFolder {
                         "%s cannot use the folder %s, because another running node has it. Give each node its own."
                                 .formatted(node.name(), node.dataDir()));
             }
-            var inode = Files.readAttributes(file, BasicFileAttributes.class);
-            // Machines resumed from one image share a boot id, and may share inode numbers.
-            String identity = Files.readString(BOOT_ID) + inode.fileKey() + inode.creationTime() + node.address();
-            return new Claim(lock, UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
+            return new Claim(lock, name(identity(file) + node.address()));
         } catch (IOException e) {
             throw new UserError("Cannot use the data folder of %s: %s".formatted(node.name(), e), e);
         }
+    }
+
+    /** Machines resumed from one image share a boot id, and may share inode numbers, so it needs an address too. */
+    private static String identity(Path file) throws IOException {
+        var inode = Files.readAttributes(file, BasicFileAttributes.class);
+        return Files.readString(BOOT_ID) + inode.fileKey() + inode.creationTime();
+    }
+
+    private static UUID name(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
     }
 }

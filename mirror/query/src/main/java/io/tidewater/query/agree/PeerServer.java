@@ -22,6 +22,9 @@ final class PeerServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
     private static final int HANDSHAKE_MILLIS = 5000;
 
+    /** A paused process shows that it lives by accepting connections, until its peers' attempts have filled this queue. */
+    private static final int BACKLOG = 4096;
+
     private final SSLContext tls;
     private final ServerSocket listener;
     private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
@@ -31,7 +34,7 @@ final class PeerServer implements AutoCloseable {
         this.tls = tls;
         try {
             listener = new ServerSocket();
-            listener.bind(new InetSocketAddress(node.host(), node.peerPort()));
+            listener.bind(new InetSocketAddress(node.host(), node.peerPort()), BACKLOG);
         } catch (IOException e) {
             throw new UserError(
                     "Cannot listen on %s:%d: %s".formatted(node.host(), node.peerPort(), e.getMessage()), e);
@@ -39,8 +42,8 @@ final class PeerServer implements AutoCloseable {
     }
 
     /** The IP address and port that it holds. */
-    String address() {
-        return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+    InetSocketAddress address() {
+        return new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort());
     }
 
     void offer(int greeting, PeerPort.Service service) {
