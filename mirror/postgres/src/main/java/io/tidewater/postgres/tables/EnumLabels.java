@@ -1,5 +1,6 @@
 package io.tidewater.postgres.tables;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,14 @@ public record EnumLabels(Map<Integer, Map<String, Long>> former) {
             }
         }
         return changed;
+    }
+
+    /** Whether a label or composite type prints differently, in a description by a version that does not say in which columns. */
+    static boolean isRespelledAnywhere(SourceTable before, SourceTable now) {
+        return now.columns().stream().allMatch(column -> column.spelledBy().isEmpty())
+                && !Maps.difference(before.spellings(), now.spellings())
+                        .entriesDiffering()
+                        .isEmpty();
     }
 
     /** The columns whose stored values print differently now, or in which an old label has come back. */

@@ -199,7 +199,8 @@ public record MirroredTable(
                 Set.copyOf(now.leaves()), Sets.union(Set.copyOf(source.leaves()), notice.emptyLeaves())));
         boolean sameRows = now.key().equals(source.key())
                 && now.leaves().containsAll(source.leaves())
-                && (filled.isEmpty() || !schema.hasRowId());
+                && (filled.isEmpty() || !schema.hasRowId())
+                && !EnumLabels.isRespelledAnywhere(source, now);
         List<Column> columns = now.columns().stream()
                 .flatMap(column -> alteredColumn(column, notice.defaults().get(column.name()))
                         .or(() -> notice.emptyLeaves().containsAll(now.leaves()) ? Optional.empty() : retyped(column))
