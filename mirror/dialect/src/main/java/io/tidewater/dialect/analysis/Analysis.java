@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Relation;
@@ -106,6 +107,7 @@ public final class Analysis {
     }
 
     void step() {
+        Work.check();
         if (++steps > MAX_STEPS) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query is too complex");
         }

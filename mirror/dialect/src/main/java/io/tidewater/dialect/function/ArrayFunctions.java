@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
@@ -7,6 +8,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Texts;
@@ -14,6 +16,7 @@ import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.Interval;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -92,9 +95,7 @@ public final class ArrayFunctions {
                         site.inline("string_to_array($1, $2)"),
                         each -> Choices.nullIf(site.functions(), each, site.at(2))));
         table.scalar("#split(text, text) text[]").java((String text, String separator) -> Texts.split(text, separator));
-        table.scalar("#characters(text) text[]")
-                .java((String text) ->
-                        text.codePoints().mapToObj(Character::toString).toList());
+        table.scalar("#characters(text) text[]").java((String text) -> Texts.characters(text));
         sets(table);
     }
 
@@ -165,7 +166,11 @@ public final class ArrayFunctions {
     }
 
     private static List<String> series(Stream<String> values) {
-        List<String> all = values.limit(MAX_SERIES + 1).toList();
+        List<String> all = new ArrayList<>();
+        values.limit(MAX_SERIES + 1).forEach(value -> {
+            Work.charge(Footprint.of(value));
+            all.add(value);
+        });
         if (all.size() > MAX_SERIES) {
             throw tooLong();
         }

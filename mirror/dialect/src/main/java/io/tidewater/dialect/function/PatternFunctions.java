@@ -36,6 +36,9 @@ final class PatternFunctions {
         }
         table.scalar("#like(text, text) bool").sql("($0 LIKE $1)", LikePatterns::matches);
         table.scalar("#like_escaped(text, text) bool").sql("($0 LIKE $1 ESCAPE '\\')", LikePatterns::matches);
+        table.scalar("#like_deep(text, text) bool")
+                .java((String s, String pattern) -> LikePatterns.matches(s, pattern));
+        table.scalar("#is_shallow(text) bool").java((String pattern) -> LikePatterns.isShallow(pattern));
         table.scalar("#complete_pattern(text) text").java((String pattern) -> LikePatterns.complete(pattern));
         table.scalar("#like_prefix(text) text").java((String pattern) -> LikePatterns.prefix(pattern));
         table.scalar("like_escape(text, text) text")
@@ -108,8 +111,22 @@ final class PatternFunctions {
             }
         }
         boolean plain = pattern.constant() instanceof String text && !text.contains("\\");
-        Expr matches = site.call(
-                plain ? "#like" : "#like_escaped", subject, plain ? pattern : site.call("#complete_pattern", pattern));
+        Expr complete = plain ? pattern : site.call("#complete_pattern", pattern);
+        Expr inEngine = site.call(plain ? "#like" : "#like_escaped", subject, complete);
+        // The engine searches for the parts of a constant one after the other, unless it has a wildcard for one
+        // character.
+        Expr shallow = plain && pattern.constant() instanceof String text && !text.contains("_")
+                ? Core.TRUE
+                : site.call("#is_shallow", pattern);
+        Expr matches;
+        if (shallow.equals(Core.TRUE)) {
+            matches = inEngine;
+        } else {
+            Expr inJava = site.call("#like_deep", subject, complete);
+            matches = shallow instanceof Expr.Constant || !pattern.isRepeatable()
+                    ? inJava
+                    : Core.when(shallow, inEngine, inJava);
+        }
         boolean prunes = pattern.isKnownEarly() && !prefix.equals(Expr.text("")) && subject.isRepeatable();
         return prunes ? Core.and(List.of(site.call("starts_with", subject, prefix), matches)) : matches;
     }

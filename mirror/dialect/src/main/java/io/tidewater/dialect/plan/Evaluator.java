@@ -1,10 +1,13 @@
 package io.tidewater.dialect.plan;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.plan.Operation.Arguments;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.pgwire.PgException;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluator {
     /** For expressions that need no {@link Execution}. */
     public static final Evaluator OF_CONSTANTS = new Evaluator(null, null, Evaluator::noRow);
+
+    private static final int COPIES_OF_ARGUMENTS = 2;
 
     private final @Nullable Execution execution;
     private final @Nullable Object element;
@@ -89,14 +94,34 @@ public final class Evaluator {
         return Derivation.of(expression).equals(Derivation.of(constant)) ? constant : expression;
     }
 
-    /** Runs a body, and gives its result the range and precision of its type. */
+    /**
+     * Runs a body, and gives its result the range and precision of its type. The result stays charged to the {@link Work}.
+     * So is room for copies of the arguments while it runs; a body that can need more must charge that itself.
+     */
     public static @Nullable Object run(Operation operation, Arguments arguments, SqlType type) {
+        return run(operation, arguments, type, Work.heldBytes());
+    }
+
+    /** @param heldBefore all that has been charged since then ends with the call */
+    private static @Nullable Object run(Operation operation, Arguments arguments, SqlType type, long heldBefore) {
+        Object result;
         try {
-            Object result = operation.body().apply(arguments);
-            return result == null ? null : ValueRange.fit(result, type);
+            long given = 0;
+            for (int i = 0; !operation.has(Operation.Trait.LENIENT) && i < arguments.size(); i++) {
+                given += Footprint.of(arguments.get(i));
+            }
+            Work.charge(COPIES_OF_ARGUMENTS * given);
+            result = operation.body().apply(arguments);
+            result = result == null ? null : ValueRange.fit(result, type);
         } catch (ArithmeticException | DateTimeException e) {
             throw ValueRange.outOfRange(type, e);
+        } finally {
+            Work.backTo(heldBefore);
         }
+        if (result instanceof String || result instanceof List<?> || result instanceof BigDecimal) {
+            Work.charge(Footprint.of(result));
+        }
+        return result;
     }
 
     public @Nullable Object value(Expr expression) {
@@ -121,11 +146,14 @@ public final class Evaluator {
 
     private @Nullable Object call(Call call) {
         int size = call.children().size();
+        long heldBefore = Work.heldBytes();
         if (call.operation().has(Operation.Trait.LENIENT)) {
-            return run(call.operation(), new Arguments(size, i -> value(call.argument(i))), call.type());
+            return run(call.operation(), new Arguments(size, i -> value(call.argument(i))), call.type(), heldBefore);
         }
         List<@Nullable Object> values = values(call.children());
-        return values.contains(null) ? null : run(call.operation(), new Arguments(size, values::get), call.type());
+        return values.contains(null)
+                ? null
+                : run(call.operation(), new Arguments(size, values::get), call.type(), heldBefore);
     }
 
     private @Nullable String hosted(Expr.Hosted hosted) {

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.render;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
@@ -13,6 +14,7 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -65,6 +67,8 @@ final class ExpressionWriter {
     }
 
     String write(Expr expression) {
+        // One expression may be written many times, and each step around it copies the text.
+        Work.charge(2 * Footprint.of(expression.constant()));
         if (inConstant || !Lookalikes.mayBeOne(expression)) {
             return plain(expression);
         }

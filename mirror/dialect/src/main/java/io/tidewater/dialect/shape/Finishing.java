@@ -1,11 +1,13 @@
 package io.tidewater.dialect.shape;
 
 import com.google.common.math.LongMath;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -94,11 +96,15 @@ public final class Finishing {
         for (@Nullable Object[] row : input.values) {
             Evaluator ofRow = evaluator.over(slot -> row[Objects.requireNonNull(step.places.get(slot))]);
             if (ofRow.holds(step.select.where())) {
+                Work.charge(Footprint.OBJECT * (2L + step.outputs.size() + step.keys.size()));
                 rows.add(new Sorted(values(ofRow, step.outputs), values(ofRow, step.keys)));
             }
         }
         Plan.Arrangement arrangement = step.select.arrangement();
-        Comparator<Sorted> order = (left, right) -> compare(arrangement.order(), left.keys, right.keys);
+        Comparator<Sorted> order = (left, right) -> {
+            Work.step(Footprint.OBJECT);
+            return compare(arrangement.order(), left.keys, right.keys);
+        };
         rows.sort(order);
         int from = (int) Math.min(rows.size(), count(evaluator, arrangement.offset(), 0));
         int to = from + (int) Math.min(rows.size() - from, count(evaluator, arrangement.limit(), Long.MAX_VALUE));

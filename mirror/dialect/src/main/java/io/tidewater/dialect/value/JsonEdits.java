@@ -1,13 +1,16 @@
 package io.tidewater.dialect.value;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +32,11 @@ public final class JsonEdits {
 
     /** Without some keys, or without the strings that equal them. */
     public static String without(JsonValue value, List<@Nullable String> keys) {
+        Set<@Nullable String> unwanted = new HashSet<>(keys);
         return value.isObject()
-                ? object(value.members().stream().filter(member -> !keys.contains(member.key())))
+                ? object(value.members().stream().filter(member -> !unwanted.contains(member.key())))
                 : array(value.require("array").elements().stream()
-                        .filter(element -> !element.type().equals("string") || !keys.contains(element.text())));
+                        .filter(element -> !element.type().equals("string") || !unwanted.contains(element.text())));
     }
 
     /** Without the members that are null, and without spaces. */
@@ -104,16 +108,23 @@ public final class JsonEdits {
         if (value.isScalar()) {
             return value.json();
         }
+        long heldBefore = Work.heldBytes();
         String inner = lineStart + INDENT;
         Stream<String> lines = value.isArray()
                 ? value.elements().stream().map(element -> pretty(element, inner))
                 : value.members().stream()
                         .map(member -> JsonValue.quote(member.key()) + ": " + pretty(member.value(), inner));
-        String text = lines.map(line -> inner + line)
+        String text = lines.map(line -> indented(inner, line))
                 .collect(Collectors.joining(
                         ",", value.isArray() ? "[" : "{", lineStart + (value.isArray() ? "]" : "}")));
         Texts.checkLength(text.length());
+        Work.backTo(heldBefore);
         return text;
+    }
+
+    private static String indented(String lineStart, String line) {
+        Work.charge(Footprint.ofText((long) lineStart.length() + line.length()));
+        return lineStart + line;
     }
 
     private static String object(Stream<JsonValue.Member> members) {

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.math.BigDecimal;
@@ -35,6 +36,7 @@ public record JsonValue(String json) {
             if (escape >= 0) {
                 out.append('\\').append(ESCAPES.charAt(escape));
             } else if (c < ' ') {
+                Work.charge(Texts.BYTES_PER_BUILT_CHARACTER * 6L);
                 out.append("\\u%04x".formatted(c));
             } else {
                 out.append((char) c);
@@ -104,6 +106,7 @@ public record JsonValue(String json) {
                 break;
             }
             int end = endOfPart(colon + 1);
+            Work.step(end - start);
             if (isKey(json.indexOf('"', start) + 1, json.lastIndexOf('"', colon), key)) {
                 found = parse(json.substring(colon + 1, end));
             }
@@ -149,17 +152,22 @@ public record JsonValue(String json) {
         return (isArray() && other.isScalar()) ? holds(new JsonValue("[" + other.json + "]")) : holds(other);
     }
 
+    private boolean holdsBriefly(JsonValue other) {
+        Work.step(json.length());
+        return Work.briefly(() -> holds(other));
+    }
+
     private boolean holds(JsonValue other) {
         if (isObject() && other.isObject()) {
             return other.members().stream()
                     .allMatch(wanted -> member(wanted.key)
-                            .filter(value -> value.holds(wanted.value))
+                            .filter(value -> value.holdsBriefly(wanted.value))
                             .isPresent());
         }
         if (isArray() && other.isArray()) {
             List<JsonValue> elements = elements();
             return other.elements().stream()
-                    .allMatch(wanted -> elements.stream().anyMatch(element -> element.holds(wanted)));
+                    .allMatch(wanted -> elements.stream().anyMatch(element -> element.holdsBriefly(wanted)));
         }
         return type().equals(other.type()) && key().equals(other.key());
     }
@@ -199,6 +207,7 @@ public record JsonValue(String json) {
         List<JsonValue> parts = new ArrayList<>();
         for (int start = 1; start < json.length(); ) {
             int end = endOfPart(start);
+            Work.charge(Footprint.OBJECT + Footprint.ofText(end - start));
             String part = json.substring(start, end);
             if (!part.isBlank()) {
                 parts.add(parse(part));

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.base.CharMatcher;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.Arrays;
@@ -8,6 +9,8 @@ import java.util.function.IntFunction;
 
 /** Rewrites the patterns of LIKE and SIMILAR TO. */
 public final class LikePatterns {
+    private static final CharMatcher ANY = CharMatcher.is('%');
+
     private LikePatterns() {}
 
     /** @param pattern {@linkplain #complete complete}, with a backslash as its escape */
@@ -28,6 +31,7 @@ public final class LikePatterns {
                 next = literal + 1;
                 at++;
             } else if (afterAny >= 0) {
+                Work.step(at - taken + 1L);
                 next = afterAny;
                 at = ++taken;
             } else {
@@ -35,6 +39,14 @@ public final class LikePatterns {
             }
         }
         return Arrays.stream(wanted, next, wanted.length).allMatch(each -> each == '%');
+    }
+
+    /**
+     * Whether the engine matches it in a time that the lengths bound. It tries each place for each {@code %} that has
+     * more after it, so that every further one multiplies the time by the length of the text.
+     */
+    public static boolean isShallow(String pattern) {
+        return ANY.countIn(ANY.collapseFrom(ANY.trimTrailingFrom(pattern), '%')) <= 1;
     }
 
     /** The pattern with a backslash as its escape. */

@@ -1,7 +1,9 @@
 package io.tidewater.dialect.value;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Ints;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -13,23 +15,29 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A PostgreSQL regular expression with its flags. */
 public final class Regex {
-    /** Java backtracks, and the engine cannot cancel a call into Java, so each call may read only so much. */
+    static final int BYTES_PER_COMPILED_CHARACTER = 16;
+
+    /** Java backtracks where PostgreSQL does not, so each call may read only so much. */
     private static final long MIN_STEPS = 5_000_000;
 
     private static final long STEPS_PER_CHAR = 100;
+    private static final long STEPS_BETWEEN_CHECKS = 1 << 10;
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\\\[1-9]");
     /** A function that is built on another adds a second one. */
     private static final Pattern DIRECTORS = Pattern.compile("\\*{3}(\\p{XDigit}+):(?:\\*{3}\\1:)*");
 
-    private static final LoadingCache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
-            .maximumSize(200)
+    private static final Cache<List<String>, Regex> COMPILED = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
+            .<List<String>, Regex>weigher((_, regex) -> Ints.saturatedCast(4096
+                    + (long) Regex.BYTES_PER_COMPILED_CHARACTER
+                            * regex.pattern.pattern().length()))
             .executor(Runnable::run)
-            .build(key -> new Regex(key.getFirst(), key.getLast()));
+            .build();
 
     private final Collation collation;
     private final RegexSyntax syntax;
@@ -64,7 +72,14 @@ public final class Regex {
     }
 
     public static Regex of(String source, String flags) {
-        return COMPILED.get(List.of(source, flags));
+        List<String> key = List.of(source, flags);
+        Regex regex = COMPILED.getIfPresent(key);
+        if (regex == null) {
+            // Not within the cache, where others would wait for it and could not be stopped.
+            regex = new Regex(source, flags);
+            COMPILED.put(key, regex);
+        }
+        return regex;
     }
 
     /** What to put before a pattern so that its classes and cases are a collation's. */
@@ -74,17 +89,20 @@ public final class Regex {
 
     public boolean isFoundIn(String text) {
         collation.require(syntax.classes(), text);
-        return guarded(() -> pattern.matcher(new Metered(text)).find());
+        return guarded(() ->
+                pattern.matcher(new Metered(text)).useTransparentBounds(true).find());
     }
 
     /** For the first match, or with the flag g for each: its groups, or all of it if it has none. */
     public List<List<@Nullable String>> captures(String text) {
         requireClearGroups();
-        return matches(text, global).stream()
+        return matches(text, 0, global)
                 .map(match -> {
                     List<@Nullable String> groups = new ArrayList<>();
-                    IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
-                            .forEach(i -> groups.add(match.group(i)));
+                    for (int i = Math.min(1, match.groupCount()); i <= match.groupCount(); i++) {
+                        Work.charge(2 * Footprint.ofText(match.end(i) - match.start(i)));
+                        groups.add(match.group(i));
+                    }
                     return groups;
                 })
                 .toList();
@@ -97,13 +115,13 @@ public final class Regex {
         }
         return start - 1 > text.codePointCount(0, text.length())
                 ? Optional.empty()
-                : matches(text, text.offsetByCodePoints(0, (int) start - 1), n > 1).stream()
+                : matches(text, text.offsetByCodePoints(0, (int) start - 1), n > 1)
                         .skip(n - 1)
                         .findFirst();
     }
 
     public int count(String text) {
-        return matches(text, true).size();
+        return (int) matches(text, 0, true).count();
     }
 
     public String replace(String text, String replacement) {
@@ -112,10 +130,9 @@ public final class Regex {
         if (GROUP_REFERENCE.matcher(replacement).find()) {
             requireClearGroups();
         }
-        for (MatchResult match : matches(text, global)) {
+        for (MatchResult match : (Iterable<MatchResult>) matches(text, 0, global)::iterator) {
             out.append(text, copied, match.start());
             expand(replacement, match, out);
-            Texts.checkLength(out.length());
             copied = match.end();
         }
         return out.append(text, copied, text.length()).toString();
@@ -125,8 +142,9 @@ public final class Regex {
     public List<String> split(String text) {
         List<String> parts = new ArrayList<>();
         int from = 0;
-        for (MatchResult match : matches(text, true)) {
+        for (MatchResult match : (Iterable<MatchResult>) matches(text, 0, true)::iterator) {
             if (match.start() < text.length() && match.end() > from) {
+                Work.charge(Footprint.OBJECT);
                 parts.add(text.substring(from, match.start()));
                 from = match.end();
             }
@@ -158,38 +176,41 @@ public final class Regex {
             int reference = c == '\\' && at + 1 < replacement.length()
                     ? "&123456789\\".indexOf(replacement.charAt(at + 1))
                     : -1;
+            int before = out.length();
             if (reference < 0 || reference > 9) {
                 out.append(c);
             } else if (reference <= match.groupCount() && match.group(reference) != null) {
                 out.append(match.group(reference));
             }
+            Texts.checkLength(out.length());
+            Work.charge((long) Texts.BYTES_PER_BUILT_CHARACTER * (out.length() - before));
             at += reference < 0 ? 0 : 1;
         }
     }
 
-    private List<MatchResult> matches(String text, boolean all) {
-        return matches(text, 0, all);
-    }
-
-    private List<MatchResult> matches(String text, int start, boolean all) {
+    /** Each is found only when it is asked for. */
+    private Stream<MatchResult> matches(String text, int start, boolean all) {
         collation.require(syntax.classes(), text);
         if (unclearExtent) {
             throw PgException.unsupported("extracting with a regular expression that is both greedy and non-greedy");
         }
-        return guarded(() -> {
-            List<MatchResult> matches = new ArrayList<>();
-            Matcher matcher = pattern.matcher(new Metered(text))
-                    .useTransparentBounds(true)
-                    .useAnchoringBounds(false);
-            int from = start;
-            while (from <= text.length() && (all || matches.isEmpty()) && matcher.find(from)) {
-                MatchResult match = syntax.canRunLong() ? shortest(matcher, text) : longest(matcher, text);
-                matches.add(match);
-                int end = match.end();
-                from = end > match.start() ? end : after(text, end);
-            }
-            return matches;
-        });
+        Matcher matcher =
+                pattern.matcher(new Metered(text)).useTransparentBounds(true).useAnchoringBounds(false);
+        return Stream.iterate(
+                        find(matcher, text, start),
+                        Optional::isPresent,
+                        last -> last.filter(_ -> all)
+                                .flatMap(match -> find(
+                                        matcher,
+                                        text,
+                                        match.end() > match.start() ? match.end() : after(text, match.end()))))
+                .map(Optional::orElseThrow);
+    }
+
+    private Optional<MatchResult> find(Matcher matcher, String text, int from) {
+        return guarded(() -> from <= text.length() && matcher.find(from)
+                ? Optional.of(syntax.canRunLong() ? shortest(matcher, text) : longest(matcher, text))
+                : Optional.empty());
     }
 
     private static MatchResult shortest(Matcher matcher, String text) {
@@ -238,24 +259,33 @@ public final class Regex {
     /** Text that can be read only so often. */
     private static final class Metered implements CharSequence {
         private final String text;
-        private long steps;
+        private long reads;
+        private long probes;
 
         Metered(String text) {
             this.text = text;
-            this.steps = MIN_STEPS + STEPS_PER_CHAR * text.length();
+            reads = MIN_STEPS + STEPS_PER_CHAR * text.length();
+            probes = 4 * reads;
         }
 
         @Override
         public char charAt(int index) {
-            if (--steps < 0) {
-                throw tooComplex();
-            }
+            note(--reads);
             return text.charAt(index);
         }
 
         @Override
         public int length() {
+            note(--probes);
             return text.length();
+        }
+
+        private static void note(long left) {
+            if (left < 0) {
+                throw tooComplex();
+            } else if (left % STEPS_BETWEEN_CHECKS == 0) {
+                Work.step(STEPS_BETWEEN_CHECKS);
+            }
         }
 
         @Override

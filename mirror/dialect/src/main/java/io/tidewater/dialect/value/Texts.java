@@ -5,14 +5,17 @@ import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Quoting;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -33,6 +36,11 @@ public final class Texts {
     private static final Pattern SPECIFIER = Pattern.compile("%(?:(\\d{1,9})\\$)?(-?)(\\d{0,8})(.?)", Pattern.DOTALL);
 
     private static final CharMatcher BLANKS = CharMatcher.anyOf(" \t\r\n");
+
+    /** In a builder that has just grown, and in the string that is made of it. */
+    static final int BYTES_PER_BUILT_CHARACTER = 4;
+
+    private static final int SHORT_PART = 32;
 
     private Texts() {}
 
@@ -58,6 +66,7 @@ public final class Texts {
     public static String trimStart(String text, String characters) {
         int start = 0;
         while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+            Work.step(characters.length());
             start = text.offsetByCodePoints(start, 1);
         }
         return text.substring(start);
@@ -66,6 +75,7 @@ public final class Texts {
     public static String trimEnd(String text, String characters) {
         int end = text.length();
         while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+            Work.step(characters.length());
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(0, end);
@@ -73,6 +83,7 @@ public final class Texts {
 
     public static String repeat(String text, long count) {
         checkLength(text.length() * count);
+        Work.charge(Footprint.ofText(text.length() * count));
         return text.repeat((int) Math.max(count, 0));
     }
 
@@ -86,20 +97,51 @@ public final class Texts {
     }
 
     public static String replace(String text, String from, String to) {
-        return from.isEmpty() ? text : join(Splitter.on(from).splitToList(text), to);
+        if (from.isEmpty()) {
+            return text;
+        }
+        var out = new StringBuilder();
+        int copied = 0;
+        long added = 0;
+        for (int found; (found = find(text, from, copied)) >= 0; copied = found + from.length()) {
+            added += to.length();
+            checkLength(added);
+            Work.charge(BYTES_PER_BUILT_CHARACTER * (long) to.length());
+            out.append(text, copied, found).append(to);
+        }
+        return out.append(text, copied, text.length()).toString();
+    }
+
+    /** {@link String#indexOf} can take the product of the two lengths, and cannot be stopped. */
+    private static int find(String text, String part, int from) {
+        if (part.length() <= SHORT_PART) {
+            return text.indexOf(part, from);
+        }
+        String start = part.substring(0, SHORT_PART);
+        int at = text.indexOf(start, from);
+        while (at >= 0 && !text.startsWith(part, at)) {
+            Work.step(part.length());
+            at = text.indexOf(start, at + 1);
+        }
+        return at;
     }
 
     public static String join(List<String> parts, String separator) {
         checkLength((long) separator.length() * parts.size());
+        Work.charge(Footprint.ofText((long) separator.length() * parts.size()));
         return String.join(separator, parts);
     }
 
     public static String translate(String text, String from, String to) {
+        Map<Integer, Integer> places = new HashMap<>();
         int[] sources = from.codePoints().toArray();
+        for (int i = 0; i < sources.length; i++) {
+            Work.charge(places.putIfAbsent(sources[i], i) == null ? 2 * Footprint.OBJECT : 0);
+        }
         int[] targets = to.codePoints().toArray();
         var out = new StringBuilder(text.length());
         text.codePoints().forEach(c -> {
-            int index = Ints.indexOf(sources, c);
+            int index = places.getOrDefault(c, -1);
             if (index < targets.length) {
                 out.appendCodePoint(index < 0 ? c : targets[index]);
             }
@@ -108,9 +150,22 @@ public final class Texts {
     }
 
     public static List<String> split(String text, String separator) {
-        return text.isEmpty()
-                ? List.of()
-                : separator.isEmpty() ? List.of(text) : Splitter.on(separator).splitToList(text);
+        if (text.isEmpty() || separator.isEmpty()) {
+            return text.isEmpty() ? List.of() : List.of(text);
+        }
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        for (int end; (end = find(text, separator, start)) >= 0; start = end + separator.length()) {
+            Work.charge(Footprint.OBJECT);
+            parts.add(text.substring(start, end));
+        }
+        parts.add(text.substring(start));
+        return parts;
+    }
+
+    public static List<String> characters(String text) {
+        Work.charge((long) Footprint.OBJECT * text.length());
+        return text.codePoints().mapToObj(Character::toString).toList();
     }
 
     public static String splitPart(String text, String separator, long position) {
@@ -120,13 +175,13 @@ public final class Texts {
         if (position > 0 && !separator.isEmpty()) {
             int start = 0;
             for (long skipped = 1; skipped < position; skipped++) {
-                int found = text.indexOf(separator, start);
+                int found = find(text, separator, start);
                 if (found < 0) {
                     return "";
                 }
                 start = found + separator.length();
             }
-            int end = text.indexOf(separator, start);
+            int end = find(text, separator, start);
             return text.substring(start, end < 0 ? text.length() : end);
         }
         List<String> parts = split(text, separator);
@@ -161,6 +216,7 @@ public final class Texts {
             }
             String text = formatted(specifier.group(4), arguments.get(next - 1));
             int width = Math.max(length(text), Integer.parseInt("0" + specifier.group(3)));
+            Work.charge(BYTES_PER_BUILT_CHARACTER * (long) width);
             checkLength(out.append(pad(text, width, " ", specifier.group(2).isEmpty()))
                     .length());
         }
@@ -212,6 +268,7 @@ public final class Texts {
 
     /** Blanks may stand between bytes. */
     public static byte[] fromHex(String text) {
+        Work.charge((long) Footprint.OBJECT * BLANKS.countIn(text));
         return Bytes.concat(Splitter.on(BLANKS)
                 .splitToStream(text)
                 .map(HexFormat.of()::parseHex)

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.value;
 
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.math.BigDecimal;
@@ -29,6 +30,7 @@ public final class Transcendentals {
     }
 
     static BigDecimal sqrt(BigDecimal value, int scale) {
+        Work.step(value.precision());
         BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
         return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
@@ -172,6 +174,7 @@ public final class Transcendentals {
     }
 
     private static BigDecimal times(BigDecimal left, BigDecimal right, int scale) {
+        Work.step(scale);
         return left.multiply(right).setScale(scale, RoundingMode.HALF_UP);
     }
 

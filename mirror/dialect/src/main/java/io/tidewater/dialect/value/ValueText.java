@@ -2,6 +2,7 @@ package io.tidewater.dialect.value;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.DataType;
@@ -119,6 +120,7 @@ public final class ValueText {
 
     /** The elements of an array literal or, without braces, of a catalog vector. */
     public static List<@Nullable String> elements(String text, boolean vector) {
+        Work.charge((long) Footprint.OBJECT * CharMatcher.is(vector ? ' ' : ',').countIn(text));
         if (vector && !text.startsWith("{")) {
             return new ArrayList<@Nullable String>(
                     Splitter.on(' ').omitEmptyStrings().splitToList(text));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgException;
@@ -35,6 +36,8 @@ final class JsonText {
             key -> key.getBytes(UTF_8),
             Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
 
+    private static final int BYTES_PER_VALUE = 64;
+
     private JsonText() {}
 
     static void read(PgType type, byte[] bytes, int from, int to, Datum into) {
@@ -60,6 +63,7 @@ final class JsonText {
     }
 
     private static String normalized(JsonParser parser) throws IOException {
+        Work.charge(BYTES_PER_VALUE);
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
                 Map<String, String> members = new TreeMap<>(KEY_ORDER);
@@ -78,8 +82,12 @@ final class JsonText {
                 yield elements.toString();
             }
             case VALUE_STRING -> quoted(parser.getText());
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-                Codecs.normalize(parser.getText(), DataType.of(PgType.NUMERIC), ZoneOffset.UTC);
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+                // An exponent is written out.
+                String number = Codecs.normalize(parser.getText(), DataType.of(PgType.NUMERIC), ZoneOffset.UTC);
+                Work.charge(3L * number.length());
+                yield number;
+            }
             default -> parser.getText();
         };
     }

@@ -23,6 +23,7 @@ final class Conversation {
     private static final int COPIES_OF_SQL = MessageReader.COPIES + 2;
 
     private static final int BYTES_TO_PARSE_A_TOKEN = 200;
+    private static final int BYTES_OF_A_STATEMENT = 512;
 
     private final ConnectedClient client;
     private final Session session;
@@ -168,7 +169,9 @@ final class Conversation {
         try {
             long bytes = (long) COPIES_OF_SQL * span.sql().length() + (long) BYTES_TO_PARSE_A_TOKEN * span.tokens();
             client.needMemory(bytes);
-            names.weighNextStatement(bytes / 3); // Most of that is garbage once it is parsed.
+            // Most of that is garbage once it is parsed.
+            names.weighNextStatement(
+                    session.sharesPlans() ? 3L * span.sql().length() + BYTES_OF_A_STATEMENT : bytes / 3);
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
             if (command.orElse(null) instanceof SessionCommand.Execute execute) {
                 transaction.checkNotFailed();

@@ -2,6 +2,7 @@ package io.tidewater.pgwire.server;
 
 import static com.google.common.util.concurrent.Uninterruptibles.tryAcquireUninterruptibly;
 
+import io.tidewater.base.HeapBudget;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.time.Duration;
@@ -27,7 +28,7 @@ final class MemoryBudget {
     private final Duration patience;
     private final Semaphore poolKb;
     private final Semaphore turns;
-    private final Semaphore keptKb;
+    private final HeapBudget kept;
     private final AtomicLong turnsEnded = new AtomicLong();
 
     MemoryBudget(long heapBytes, Duration patience) {
@@ -36,7 +37,7 @@ final class MemoryBudget {
         mostBytes = heapBytes * 55 / 100;
         mostPooledKb = kilobytes(heapBytes / 32);
         poolKb = new Semaphore(kilobytes(heapBytes / 8));
-        keptKb = new Semaphore(kilobytes(heapBytes / 8));
+        kept = new HeapBudget(heapBytes / 8);
         turns = new Semaphore(turnCount, true);
     }
 
@@ -52,7 +53,7 @@ final class MemoryBudget {
     final class Account implements AutoCloseable {
         private int pooledKb;
         private boolean hasTurn;
-        private int ownKeptKb;
+        private long keptBytes;
 
         /**
          * Waits until the connection may use so much in all, up to the next {@link #release}.
@@ -108,31 +109,40 @@ final class MemoryBudget {
             }
         }
 
-        /** For what stays until the client closes it. Nobody waits for that. */
+        /**
+         * For what stays until the client closes it. Nobody waits for that. All that a connection keeps beyond
+         * {@link #FREE_BYTES} counts, against a share of the process's budget.
+         */
         boolean tryKeep(long bytes) {
-            int wantedKb = keptKilobytes(bytes);
-            boolean granted = wantedKb == 0 || keptKb.tryAcquire(wantedKb);
-            ownKeptKb += granted ? wantedKb : 0;
-            return granted;
+            long more = counted(keptBytes + bytes) - counted(keptBytes);
+            if (more > 0 && !kept.tryTake(more)) {
+                return false;
+            }
+            if (more > 0 && !HeapBudget.OF_PROCESS.tryTake(more)) {
+                kept.giveBack(more);
+                return false;
+            }
+            keptBytes += bytes;
+            return true;
         }
 
         void letGo(long bytes) {
-            int freedKb = keptKilobytes(bytes);
-            if (freedKb > 0) {
-                keptKb.release(freedKb);
-                ownKeptKb -= freedKb;
+            long freed = counted(keptBytes) - counted(keptBytes - bytes);
+            keptBytes -= bytes;
+            if (freed > 0) {
+                kept.giveBack(freed);
+                HeapBudget.OF_PROCESS.giveBack(freed);
             }
         }
 
-        private static int keptKilobytes(long bytes) {
-            return bytes > FREE_BYTES ? kilobytes(bytes) : 0;
+        private static long counted(long bytes) {
+            return Math.max(0, bytes - FREE_BYTES);
         }
 
         @Override
         public void close() {
             release();
-            keptKb.release(ownKeptKb);
-            ownKeptKb = 0;
+            letGo(keptBytes);
         }
     }
 }

@@ -12,13 +12,16 @@ public final class DuckConnection implements AutoCloseable {
     private static final DuckQuery NO_QUERY = new DuckQuery("", List.of());
 
     private final long handle;
+    private final Runnable onClose;
+    private volatile boolean interrupted;
     private volatile DuckQuery query = NO_QUERY;
     private volatile List<? extends RowSource> sources = List.of();
     private volatile @Nullable Throwable sourceFailure;
     private boolean closed;
 
-    DuckConnection(long handle) {
+    DuckConnection(long handle, Runnable onClose) {
         this.handle = handle;
+        this.onClose = onClose;
     }
 
     /** Runs statements whose results do not matter. */
@@ -58,7 +61,15 @@ public final class DuckConnection implements AutoCloseable {
     /** Stops the running query. DuckDB forgets an interrupt that comes just before a query starts, so repeat it. */
     public synchronized void interrupt() {
         if (!closed) {
+            interrupted = true;
             Api.INTERRUPT.call(handle);
+        }
+    }
+
+    /** DuckDB itself looks only between chunks. */
+    void checkInterrupt() {
+        if (interrupted) {
+            throw new DuckException("INTERRUPT Error: Interrupted!");
         }
     }
 
@@ -67,6 +78,7 @@ public final class DuckConnection implements AutoCloseable {
         if (!closed) {
             closed = true;
             Api.DISCONNECT.release(handle);
+            onClose.run();
         }
     }
 
@@ -86,6 +98,7 @@ public final class DuckConnection implements AutoCloseable {
         this.query = query;
         this.sources = sources;
         sourceFailure = null;
+        interrupted = false;
     }
 
     RowSource source(int scan) {

@@ -9,6 +9,7 @@ import java.util.Map;
 /** An empty in-memory DuckDB instance, with threads and a memory limit of its own. */
 public final class DuckDatabase implements AutoCloseable {
     private final long handle;
+    private final Connections connections = new Connections();
 
     public DuckDatabase(Map<String, String> options) {
         try (Arena arena = Arena.ofConfined()) {
@@ -43,7 +44,7 @@ public final class DuckDatabase implements AutoCloseable {
 
     public void register(ScalarFunction function) {
         try (DuckConnection connection = connect()) {
-            function.register(connection.handle());
+            function.register(connection.handle(), connections);
         }
     }
 
@@ -57,7 +58,7 @@ public final class DuckDatabase implements AutoCloseable {
             if (Api.failed(Api.CONNECT.call(handle, connection.address()))) {
                 throw new DuckException("Connection Error: the database is closed");
             }
-            return new DuckConnection(connection.get(JAVA_LONG, 0));
+            return connections.open(connection.get(JAVA_LONG, 0));
         }
     }
 

@@ -29,6 +29,21 @@ public final class Failures {
                 .withHint("Narrow it, or raise the settings query.memory and query.spill.");
     }
 
+    static PgException outOfHeap() {
+        return new PgException(
+                        SqlState.OUT_OF_MEMORY,
+                        "the statement needs more memory than this node has left for statements")
+                .withHint(
+                        "Make its values smaller, try again when fewer such statements run, or raise the setting query.heap.");
+    }
+
+    static PgException resultEnded() {
+        return new PgException(
+                        SqlState.OUT_OF_MEMORY,
+                        "this result was ended, because other users needed the memory that it held")
+                .withHint("Read large results without long pauses, and close cursors that are no longer read.");
+    }
+
     static PgException workerEnded() {
         return new PgException(SqlState.OUT_OF_MEMORY, "the process that computed the query has ended")
                 .withDetail("It ran out of memory, failed or was killed. The query node's log may say which.");

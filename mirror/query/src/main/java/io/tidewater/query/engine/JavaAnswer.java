@@ -2,6 +2,8 @@ package io.tidewater.query.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Timestamps;
@@ -20,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class JavaAnswer {
     private JavaAnswer() {}
 
-    /** @param slots those of the query's plan, for which each row has the Java values */
+    /**
+     * For an answer that is known to be {@linkplain QueryEngine#SMALL_RESULT_BYTES small}.
+     *
+     * @param slots those of the query's plan, for which each row has the Java values
+     */
     public static Answer of(List<Slot> slots, List<@Nullable Object[]> rows) {
         return held(slots, rows).open(() -> {});
     }
@@ -30,10 +36,13 @@ public final class JavaAnswer {
         List<ColumnVector> columns = new ArrayList<>(slots.size());
         for (int i = 0; i < slots.size(); i++) {
             SqlType type = slots.get(i).type();
+            Work.charge(2L * Long.BYTES * rows.size());
             types.add(DuckType.of(carrier(type)));
             columns.add(types.getLast().isString() ? texts(rows, i, type) : longs(rows, i, types.getLast()));
         }
-        return new HeldRows(types, rows.isEmpty() ? List.of() : List.of(new Batch(rows.size(), columns)), 0);
+        int bytes = Ints.saturatedCast(
+                columns.stream().mapToLong(ColumnVector::retainedBytes).sum());
+        return new HeldRows(types, rows.isEmpty() ? List.of() : List.of(new Batch(rows.size(), columns)), bytes);
     }
 
     private static DuckType.Kind carrier(SqlType type) {
@@ -54,7 +63,10 @@ public final class JavaAnswer {
             if (value == null) {
                 texts.addNull();
             } else {
-                texts.add(ValueText.print(value, type, ZoneOffset.UTC).getBytes(UTF_8));
+                byte[] text = ValueText.print(value, type, ZoneOffset.UTC).getBytes(UTF_8);
+                // The builder's array doubles.
+                Work.charge(3L * text.length);
+                texts.add(text);
             }
         }
         return texts.build();

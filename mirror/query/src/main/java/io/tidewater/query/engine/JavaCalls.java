@@ -2,12 +2,16 @@ package io.tidewater.query.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Engine;
 import io.tidewater.dialect.JavaFunction;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.query.duckdb.DuckChunk;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.duckdb.DuckVector;
 import io.tidewater.query.duckdb.ScalarFunction;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /** Runs one of the dialect's functions over a chunk. Rows with the arguments of an earlier row share its result. */
@@ -24,6 +28,8 @@ final class JavaCalls {
     /** A call holds several copies of its arguments and result on the heap, so few with large ones run at once. */
     private static final Semaphore LARGE_CALLS =
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 16));
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
     private final JavaFunction function;
     private final DuckChunk arguments;
@@ -72,6 +78,7 @@ final class JavaCalls {
                 rowsPlusOne[slot] = (char) (row + 1);
             }
             callWithRoom(row);
+            Work.backTo(0);
         }
     }
 
@@ -118,8 +125,11 @@ final class JavaCalls {
             call(row);
             return;
         }
-        LARGE_CALLS.acquireUninterruptibly();
+        while (!Uninterruptibles.tryAcquireUninterruptibly(LARGE_CALLS, CHECK_INTERVAL)) {
+            Work.check();
+        }
         try {
+            Work.charge(Footprint.ofText(bytes));
             call(row);
         } finally {
             LARGE_CALLS.release();

@@ -33,6 +33,7 @@ final class Lane implements AutoCloseable {
             "allow_persistent_secrets", "false");
 
     private final DuckDatabase database;
+    private final long limitBytes;
     private final long spareBytes;
 
     private final Deque<PlanCache> idle = new ArrayDeque<>();
@@ -41,7 +42,7 @@ final class Lane implements AutoCloseable {
 
     /** Has no threads of its own, and never spills. */
     static Lane quick(long bytes) {
-        return new Lane(Map.of("threads", "1", "memory_limit", bytes + "B", "temp_directory", ""), 0, bytes / 8);
+        return new Lane(Map.of("threads", "1", "memory_limit", bytes + "B", "temp_directory", ""), bytes, 0, bytes / 8);
     }
 
     static Lane heavy(EngineLimits limits) {
@@ -63,10 +64,11 @@ final class Lane implements AutoCloseable {
                 "true",
                 "preserve_insertion_order",
                 "false");
-        return new Lane(options, limits.spillBytes(), 0);
+        return new Lane(options, limits.heavyBytes(), limits.spillBytes(), 0);
     }
 
-    private Lane(Map<String, String> options, long spillBytes, long spareBytes) {
+    private Lane(Map<String, String> options, long limitBytes, long spillBytes, long spareBytes) {
+        this.limitBytes = limitBytes;
         this.spareBytes = spareBytes;
 
         Map<String, String> all = new HashMap<>(OFFLINE);
@@ -92,13 +94,14 @@ final class Lane implements AutoCloseable {
         return usedBytes.get();
     }
 
-    private long measure() {
+    /** What DuckDB counts now. */
+    long measure() {
         try {
             return Long.parseLong(texts("SELECT sum(memory_usage_bytes)::VARCHAR FROM duckdb_memory()")
                     .getFirst());
         } catch (DuckException | PgException _) {
             // It is too full to count, or closed.
-            return spareBytes;
+            return limitBytes;
         }
     }
 
@@ -132,6 +135,7 @@ final class Lane implements AutoCloseable {
         if (spareBytes == 0 || usedBytes() >= spareBytes) {
             connection.forgetPlans();
         }
+        connection.forgetLongPlans();
         pool(connection);
     }
 

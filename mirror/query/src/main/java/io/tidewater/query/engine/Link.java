@@ -2,6 +2,7 @@ package io.tidewater.query.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.base.Work;
 import io.tidewater.query.duckdb.SharedChunks;
 import java.io.EOFException;
 import java.io.IOException;
@@ -34,6 +35,9 @@ final class Link implements AutoCloseable {
 
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int WAKE_MILLIS = 100;
+
+    /** The room that a result reserves when it begins holds a column of this size. */
+    private static final int ORDINARY_BYTES = 2 << 20;
 
     private final SocketChannel socket;
     private final ByteBuffer in = newBuffer().limit(0);
@@ -145,7 +149,9 @@ final class Link implements AutoCloseable {
     }
 
     byte[] readBytes() {
-        byte[] values = new byte[readInt()];
+        int length = readInt();
+        Work.charge(length > ORDINARY_BYTES ? length : 0);
+        byte[] values = new byte[length];
         read(MemorySegment.ofArray(values));
         return values;
     }

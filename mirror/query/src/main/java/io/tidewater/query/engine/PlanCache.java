@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 /** One DuckDB connection, and the statements that it has prepared lately. */
 final class PlanCache implements AutoCloseable {
     private static final int MAX_PLANS = 32;
+    private static final int LONG_TEXT = 64 << 10;
 
     /** @param magnitudes of the scans' estimates, in powers of four: when those change, so may the best join order */
     private record Key(DuckQuery query, List<Integer> magnitudes) {}
@@ -39,6 +40,17 @@ final class PlanCache implements AutoCloseable {
         }
 
         return statement.execute(call.parameters(), sources, betweenTasks);
+    }
+
+    /** Nothing counts the memory of a plan, or of its text. */
+    void forgetLongPlans() {
+        plans.entrySet().removeIf(plan -> {
+            boolean isLong = plan.getKey().query().sql().length() > LONG_TEXT;
+            if (isLong) {
+                plan.getValue().close();
+            }
+            return isLong;
+        });
     }
 
     void forgetPlans() {

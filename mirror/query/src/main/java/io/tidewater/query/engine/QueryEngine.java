@@ -1,16 +1,20 @@
 package io.tidewater.query.engine;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.base.HeapBudget;
 import io.tidewater.base.Metrics;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.duckdb.StringMemory;
 import io.tidewater.query.engine.RunningQuery.Stage;
 import io.tidewater.query.engine.WorkerProtocol.Order;
 import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +73,18 @@ public final class QueryEngine implements AutoCloseable {
         metrics.watch("queries_queued", admission::queued);
         metrics.watch("heavy_queries_total", heavyRuns::sum);
         metrics.watch("engine_memory_bytes", () -> quick.usedBytes() + StringMemory.usedBytes() + workers.usedBytes());
+        metrics.watch("statement_memory_bytes", HeapBudget.OF_PROCESS::usedBytes);
         metrics.watch("quick_queries_in_worker_total", quickRunsInWorker::sum);
         metrics.watch("result_cache_hits_total", results::hits);
+    }
+
+    /** Does a statement's work on its session's thread, within the node's memory for statements. */
+    public static <T extends @Nullable Object> T work(Cancellation client, Supplier<T> task) {
+        try {
+            return Work.run(client::check, task);
+        } catch (HeapBudget.Exhausted e) {
+            throw Failures.outOfHeap();
+        }
     }
 
     /** Starts the worker ahead of the first query that needs it. */
@@ -89,9 +103,16 @@ public final class QueryEngine implements AutoCloseable {
         return open(
                 results.get(job, query, () -> {
                     heavyRuns.increment();
+                    query.noteSlow();
                     return lastTurn(query, () -> JavaAnswer.held(slots, rows.get()));
                 }),
                 query);
+    }
+
+    /** Rows that a shortcut has computed, unless there is no room to keep them for the client. */
+    public Optional<Answer> hold(List<Slot> slots, List<@Nullable Object[]> rows, RunningQuery query) {
+        return Work.briefly(() -> Work.ifAffordable(() -> JavaAnswer.held(slots, rows)))
+                .flatMap(held -> unsent.tryReserve(query.user(), held.bytes()).map(held::open));
     }
 
     private Answer open(Outcome outcome, RunningQuery query) {
@@ -126,6 +147,7 @@ public final class QueryEngine implements AutoCloseable {
             return outcome;
         }
         heavyRuns.increment();
+        query.noteSlow();
         Supplier<Outcome> inHeavyLane =
                 () -> Objects.requireNonNull(workers.run(Order.RUN_HEAVY, call, scans.get(), query));
         for (int restarts = 0; ; restarts++) {
@@ -177,7 +199,11 @@ public final class QueryEngine implements AutoCloseable {
             run.close();
             throw e;
         }
+        // Its scans go on, with all that narrows them.
+        Runnable releaseScans = Work.keep();
         return new Answer() {
+            private Runnable releaseBatch = () -> {};
+
             @Override
             public List<DuckType> types() {
                 return run.types();
@@ -185,13 +211,23 @@ public final class QueryEngine implements AutoCloseable {
 
             @Override
             public @Nullable Batch next() {
-                return lastTurn(query, run::next);
+                releaseBatch.run();
+                return work(Cancellation.NONE, () -> {
+                    Batch batch = lastTurn(query, run::next);
+                    releaseBatch = Work.keep();
+                    return batch;
+                });
             }
 
             @Override
             public void close() {
-                run.close();
-                release.run();
+                try {
+                    run.close();
+                } finally {
+                    release.run();
+                    releaseScans.run();
+                    releaseBatch.run();
+                }
             }
         };
     }

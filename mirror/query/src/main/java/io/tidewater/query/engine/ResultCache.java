@@ -54,6 +54,7 @@ final class ResultCache {
         try {
             while (other != null && !Uninterruptibles.awaitUninterruptibly(other, CHECK_INTERVAL)) {
                 query.check();
+                query.noteSlow();
             }
             HeldRows known = results.getIfPresent(key);
             if (known != null) {

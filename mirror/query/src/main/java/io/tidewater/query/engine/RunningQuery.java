@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The handle by which other threads watch and stop one execution. {@link QueryEngine} explains its stages. */
@@ -67,6 +68,7 @@ public final class RunningQuery implements Cancellation {
     private volatile boolean trialOver;
     private volatile @Nullable Halt halt;
     private volatile long enteredNanos;
+    private Runnable whenSlow = () -> {};
     private @Nullable Gate place;
     private @Nullable Gate waitingRoom;
     private @Nullable Trial trial;
@@ -95,6 +97,36 @@ public final class RunningQuery implements Cancellation {
         if (trialOver) {
             throw new TrialOver();
         }
+    }
+
+    void checkClient() {
+        client.check();
+    }
+
+    boolean isWanted() {
+        try {
+            client.check();
+            return true;
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Does a task, and tells the listener on this thread when the query turns out not to be a quick one, and then now and
+     * again while it waits. The listener may throw, since no work is under way then.
+     */
+    public <T> T ifSlow(Runnable listener, Supplier<T> task) {
+        whenSlow = listener;
+        try {
+            return task.get();
+        } finally {
+            whenSlow = () -> {};
+        }
+    }
+
+    void noteSlow() {
+        whenSlow.run();
     }
 
     /**
@@ -137,7 +169,7 @@ public final class RunningQuery implements Cancellation {
 
     void enter(Gate gate, Stage next, Gate waiting) {
         stage = Stage.QUEUED;
-        gate.enter(user, this);
+        gate.enter(user, next.isInHeavyLane() ? and(this::noteSlow) : this);
         synchronized (this) {
             place = gate;
             waitingRoom = waiting;

@@ -62,6 +62,11 @@ final class StringCaps {
     /** With less, ordinary values would not fit. */
     private static final int LEAST_BYTES = 64;
 
+    /** Nothing stops DuckDB while it plans, which may take twice as long for each further SELECT. */
+    private static final int MOST_SELECTS = 16;
+
+    private static final int LONGEST_TEXT = 256 << 10;
+
     private static final String VARIABLE_RESULTS = """
             SELECT DISTINCT lower(function_name) FROM duckdb_functions()
             WHERE NOT coalesce(return_type SIMILAR TO
@@ -90,7 +95,8 @@ final class StringCaps {
     }
 
     StringCap of(Job.Call call) {
-        return caps.get(call.query().sql());
+        String sql = call.query().sql();
+        return sql.length() > LONGEST_TEXT ? new StringCap(0) : caps.get(sql);
     }
 
     /** Zero if there is none. Each call may copy its strings, and so may each column, of which commas are an upper bound. */
@@ -99,10 +105,14 @@ final class StringCaps {
         int doublings = 0;
         long longestLiteral = 0;
         boolean recursive = false;
+        int selects = 0;
         for (Matcher token = TOKEN.matcher(sql); token.find(); ) {
             String word = token.group("quoted") != null ? token.group("quoted") : token.group("name");
             String name = (word != null ? word : token.group()).toLowerCase(Locale.ROOT);
-            if (token.group("literal") != null) {
+            selects += name.equals("select") ? 1 : 0;
+            if (selects > MOST_SELECTS) {
+                return 0;
+            } else if (token.group("literal") != null) {
                 longestLiteral = Math.max(longestLiteral, 3L * name.length());
             } else if (word != null && token.group("call") == null) {
                 recursive |= name.equals("recursive");

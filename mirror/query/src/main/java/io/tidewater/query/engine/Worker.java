@@ -1,5 +1,6 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.base.HeapBudget;
 import io.tidewater.base.Processes;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.query.duckdb.StringMemory;
@@ -37,6 +38,7 @@ public final class Worker {
     final Lane heavy;
     final Admission admission;
     final WorkerMemory memory;
+    final PausedResults paused;
     final LinkPool node;
     final Map<Long, WorkerSession> runs = new ConcurrentHashMap<>();
     final AtomicLong starts = new AtomicLong();
@@ -45,9 +47,12 @@ public final class Worker {
     private Worker(EngineLimits limits, LinkPool node) {
         this.node = node;
         StringMemory.limitTo(limits.stringBytes());
+        // It has no caches.
+        HeapBudget.OF_PROCESS.limitTo(Runtime.getRuntime().maxMemory() / 2);
         CompletableFuture<Lane> other = CompletableFuture.supplyAsync(() -> Lane.quick(limits.workerQuickBytes()));
         heavy = Lane.heavy(limits);
         quick = other.join();
+        paused = new PausedResults(heavy, limits.heavyBytes());
         admission = new Admission(limits, new MemoryGuard(limits.workerBytes(), true));
         var _ = new SpareThreads(limits.spareThreads(), heavy::newShift, admission::isHeavyLaneIdle, quickAnswers::get);
         memory = new WorkerMemory(limits.workerBytes());

@@ -153,16 +153,27 @@ final class WorkerProcess implements AutoCloseable {
             }
         } finally {
             kill();
+            removeSockets();
             usedBytes = 0;
             ready.cancel(false);
         }
     }
 
+    private Path folder() {
+        return limits.spillDirectory().resolveSibling("worker");
+    }
+
+    /** Tools that copy a folder stumble over them. */
+    private void removeSockets() {
+        for (String name : List.of(WorkerProtocol.NODE_SOCKET, WorkerProtocol.WORKER_SOCKET)) {
+            var _ = folder().resolve(name).toFile().delete();
+        }
+    }
+
     private Process launch() throws IOException {
-        Path folder = Files.createDirectories(limits.spillDirectory().resolveSibling("worker"));
+        Path folder = Files.createDirectories(folder());
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
-        Files.deleteIfExists(folder.resolve(WorkerProtocol.NODE_SOCKET));
-        Files.deleteIfExists(folder.resolve(WorkerProtocol.WORKER_SOCKET));
+        removeSockets();
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(Worker.javaOptions());

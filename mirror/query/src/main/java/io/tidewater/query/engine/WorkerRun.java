@@ -1,11 +1,13 @@
 package io.tidewater.query.engine;
 
+import com.google.common.base.Stopwatch;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.engine.WorkerProtocol.Order;
 import io.tidewater.query.engine.WorkerProtocol.Reply;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -22,6 +24,9 @@ final class WorkerRun implements Outcome.Streaming {
             super(null, null, false, false);
         }
     }
+
+    /** A client waits no longer for its query to stop. If that never does, it ends the worker in the end. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private final WorkerProcess worker;
     private final RunningQuery query;
@@ -91,7 +96,10 @@ final class WorkerRun implements Outcome.Streaming {
     }
 
     private @Nullable Outcome begin(Order lane, Job.Call call, List<Scan> scans) {
-        link.writeChoice(lane).writeLong(feed.id()).writeList(scans, scan -> link.writeLong(scan.estimatedRows()));
+        link.writeChoice(lane)
+                .writeLong(feed.id())
+                .writeString(query.user())
+                .writeList(scans, scan -> link.writeLong(scan.estimatedRows()));
         WorkerProtocol.write(link, call);
         Reply reply = receive();
         if (reply == Reply.OUTGROWN) {
@@ -119,7 +127,15 @@ final class WorkerRun implements Outcome.Streaming {
     private Reply receive() {
         link.flush();
         // Only a session's own thread can see that its client has gone.
-        link.awaitInput(query::interruptIfUnwanted);
+        var unwantedFor = Stopwatch.createUnstarted();
+        link.awaitInput(() -> {
+            query.interruptIfUnwanted();
+            if (unwantedFor.elapsed().compareTo(PATIENCE) > 0) {
+                query.checkClient();
+            } else if (!unwantedFor.isRunning() && !query.isWanted()) {
+                unwantedFor.start();
+            }
+        });
         Reply reply = link.readChoice(Reply.class);
         if (reply == Reply.FAILED || reply == Reply.CROWDED) {
             PgException error = whole(() -> WorkerProtocol.readError(link));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class WorkerSession {
     private volatile long run;
     private volatile long stopped;
     private volatile RunningQuery query = new RunningQuery("", Cancellation.NONE);
-    private Outcome.@Nullable Streaming result;
+    private PausedResults.@Nullable Result result;
     private BooleanSupplier isCrowded = () -> false;
     private volatile Duration ignoredFor = Duration.ZERO;
 
@@ -93,6 +94,7 @@ final class WorkerSession {
 
     private void start(Order lane) {
         long id = link.readLong();
+        String user = link.readString();
         List<Long> estimates = link.readList(link::readLong);
         Job.Call call = WorkerProtocol.readCall(link);
         List<FedSource> sources = IntStream.range(0, estimates.size())
@@ -112,10 +114,11 @@ final class WorkerSession {
         isCrowded = () -> (joinedOthers || worker.starts.get() > number) && worker.memory.wasTightSince(began);
         worker.memory.reclaim();
         worker.runs.put(id, this);
+        long bytesBefore = lane == Order.RUN_HEAVY ? worker.heavy.measure() : 0;
         Outcome outcome = lane == Order.RUN_QUICK
                 ? worker.admission.trial(
                         Stage.QUICK, started, () -> LaneRun.whole(worker.quick, call, sources, started))
-                : worker.admission.turn(Stage.LONG, started, () -> LaneRun.start(worker.heavy, call, sources, started));
+                : runHeavy(user, () -> LaneRun.start(worker.heavy, call, sources, started));
         switch (outcome) {
             case null -> {
                 finish();
@@ -128,8 +131,21 @@ final class WorkerSession {
                 link.writeList(rows.batches(), batch -> BatchCodec.write(link, batch));
             }
             case Outcome.Streaming streaming -> {
-                result = streaming;
+                result = worker.paused.add(user, streaming, worker.heavy.measure() - bytesBefore);
                 describe(Reply.STREAMING, streaming, streaming.bytesAhead());
+            }
+        }
+    }
+
+    private Outcome runHeavy(String user, Supplier<Outcome> start) {
+        while (true) {
+            try {
+                return worker.admission.turn(Stage.LONG, query, start);
+            } catch (PgException e) {
+                if (e.state() != SqlState.OUT_OF_MEMORY
+                        || !worker.paused.makeRoomFor(user, worker.admission.isHeavyLaneIdle())) {
+                    throw e;
+                }
             }
         }
     }
@@ -143,7 +159,7 @@ final class WorkerSession {
     private void next() {
         List<Batch> batches = worker.admission.turn(Stage.STREAMING, query, () -> {
             try {
-                return take(Objects.requireNonNull(result, "The result has failed"));
+                return Objects.requireNonNull(result, "The result has failed").read(WorkerSession::take);
             } catch (RuntimeException e) {
                 // Within its turn, so that the guard sees what that frees.
                 finish();

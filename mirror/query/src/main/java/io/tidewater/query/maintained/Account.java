@@ -13,6 +13,9 @@ final class Account {
     /** A shape is forgiven if its scans turn out to take so many times what it was judged by. */
     private static final int MISJUDGED = 3;
 
+    /** A build may take so many times what was paid for it in advance. */
+    private static final int BUILD_OVERRUN = 100;
+
     private static final double RATE_NANOS = Duration.ofSeconds(20).toNanos();
 
     record Figures(long hits, long misses, long upkeepNanos, long plainNanos) {}
@@ -107,6 +110,11 @@ final class Account {
         ratedNanos = nowNanos;
         maxCredit = Math.max(policy.credit().toNanos(), spentBy(nowNanos) - debt);
         credit = maxCredit;
+    }
+
+    /** Cheap runs for small keys can start a build for all keys, whose rows may each take far longer than is usual. */
+    synchronized boolean hasBuiltTooLong(long nanos) {
+        return nanos / BUILD_OVERRUN > maxCredit;
     }
 
     /** Returns whether the shape still pays. Its first build was paid for in advance. */

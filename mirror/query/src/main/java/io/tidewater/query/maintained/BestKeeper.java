@@ -2,6 +2,7 @@ package io.tidewater.query.maintained;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Sets;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
@@ -9,6 +10,7 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
@@ -46,6 +48,8 @@ final class BestKeeper implements Keeper {
     private static final int MAX_TIES = 2000;
     private static final int MAX_WANTED = 4096;
     private static final int ROW_BYTES = 160;
+    private static final int MAX_WANTED_KEY_BYTES = 2048;
+    private static final int UNREPORTED_BYTES = 1 << 20;
 
     /** A build keeps about so many rows of keys that nobody has asked for yet. */
     private static final int MAX_UNASKED_ROWS = 100_000;
@@ -77,6 +81,11 @@ final class BestKeeper implements Keeper {
     private PMap<Object, Buffer> buffers = HashTreePMap.empty();
     private boolean built;
     private long bytes;
+
+    /** Of the rows that drafts have taken since the last state, and still hold. */
+    private long draftedBytes;
+
+    private long reportedBytes;
 
     BestKeeper(Shape shape, SortKey order, TableReader table, Allowance allowance) {
         this.shape = shape;
@@ -207,6 +216,10 @@ final class BestKeeper implements Keeper {
 
     /** @param drafts gives null for a key that is not kept */
     private void offer(RowBlock block, Function<Object, @Nullable Draft> drafts) {
+        Work.runBriefly(() -> offerRows(block, drafts));
+    }
+
+    private void offerRows(RowBlock block, Function<Object, @Nullable Draft> drafts) {
         Computed keys = layout.keys(block, shape, null);
         List<@Nullable Draft> ofKeys = new ArrayList<>();
         for (Object key : keys.values()) {
@@ -220,7 +233,7 @@ final class BestKeeper implements Keeper {
             if (draft != null && draft.takes(layout.value(block, row, slots.get(orderPlace)))) {
                 @Nullable Object[] values = new Object[slots.size()];
                 Arrays.setAll(values, column -> layout.value(block, row, slots.get(column)));
-                draft.add(new Row(primaryKey(block, row), values, ROW_BYTES + Tuples.bytes(Arrays.asList(values))));
+                draft.add(new Row(primaryKey(block, row), values, ROW_BYTES + Footprint.of(Arrays.asList(values))));
             }
         }
     }
@@ -249,7 +262,7 @@ final class BestKeeper implements Keeper {
                 bytes -= row.bytes;
             }
         }
-        bytes -= ROW_BYTES + Tuples.bytes(key);
+        bytes -= ROW_BYTES + Footprint.of(key);
         buffers = buffers.minus(key);
     }
 
@@ -259,7 +272,7 @@ final class BestKeeper implements Keeper {
             for (Row row : draft.rows) {
                 bytes += keysByPrimaryKey.putIfAbsent(row.primaryKey, key) == null ? row.bytes : 0;
             }
-            bytes += ROW_BYTES + Tuples.bytes(key);
+            bytes += ROW_BYTES + Footprint.of(key);
             buffers = buffers.plus(key, new Buffer(List.copyOf(draft.rows), draft.last));
         }
     }
@@ -267,6 +280,8 @@ final class BestKeeper implements Keeper {
     @Override
     public State state() {
         allowance.hold(bytes);
+        draftedBytes = 0;
+        reportedBytes = 0;
         Map<Object, Buffer> now = buffers;
         return (question, _) -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
@@ -274,11 +289,17 @@ final class BestKeeper implements Keeper {
                 Buffer buffer = now.get(key);
                 if (buffer == null) {
                     if (wanted.size() < MAX_WANTED) {
-                        question.keys().stream().limit(MAX_WANTED).forEach(wanted::add);
+                        question.keys().stream()
+                                .filter(each -> Footprint.of(each) <= MAX_WANTED_KEY_BYTES)
+                                .limit(MAX_WANTED)
+                                .forEach(wanted::add);
                     }
                     return null;
                 }
-                buffer.rows.subList(0, endOfTies(buffer.rows, needed)).forEach(row -> rows.add(row.values));
+                for (Row row : buffer.rows.subList(0, endOfTies(buffer.rows, needed))) {
+                    Work.charge(Long.BYTES);
+                    rows.add(row.values);
+                }
             }
             return rows;
         };
@@ -307,6 +328,11 @@ final class BestKeeper implements Keeper {
 
         void add(Row row) {
             rows.add(row);
+            draftedBytes += row.bytes;
+            if (draftedBytes > reportedBytes + UNREPORTED_BYTES) {
+                reportedBytes = draftedBytes;
+                allowance.hold(bytes + draftedBytes);
+            }
             if (rows.size() > room) {
                 trim();
                 room = 2 * Math.max(capacity, rows.size());
@@ -316,7 +342,9 @@ final class BestKeeper implements Keeper {
         void trim() {
             rows.sort(byOrder);
             if (rows.size() > capacity) {
-                rows.subList(endOfTies(rows, capacity), rows.size()).clear();
+                List<Row> beyond = rows.subList(endOfTies(rows, capacity), rows.size());
+                draftedBytes -= beyond.stream().mapToLong(Row::bytes).sum();
+                beyond.clear();
                 last = rows.getLast();
                 tied |= rows.size() > capacity + MAX_TIES;
             }

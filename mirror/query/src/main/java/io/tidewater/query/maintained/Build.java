@@ -2,6 +2,7 @@ package io.tidewater.query.maintained;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.base.Work;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.ByteInput;
@@ -124,6 +125,7 @@ final class Build {
             }
             at = at.position().isAfter(served.position()) ? at : served;
             keeper.build(at, upkeep.floor());
+            Work.backTo(0);
             upkeep.store(keeper.state(), at);
         }
         return new Done(keeper, at);

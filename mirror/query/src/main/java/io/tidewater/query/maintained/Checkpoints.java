@@ -1,7 +1,9 @@
 package io.tidewater.query.maintained;
 
 import io.tidewater.base.Environment;
+import io.tidewater.base.HeapBudget;
 import io.tidewater.base.Position;
+import io.tidewater.base.Work;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,8 @@ final class Checkpoints {
 
     private static final long MAX_HEAP = 1 << 30;
 
-    record Name(String key, long millis, boolean whole) {}
+    /** @param bytes zero for one that is yet to be written */
+    record Name(String key, long millis, boolean whole, long bytes) {}
 
     private final ObjectStore store;
     private final Environment environment;
@@ -81,6 +85,7 @@ final class Checkpoints {
     /** It is offered only once. Empty if it has gone. */
     Optional<ByteInput> take(Name name) {
         spent.add(name.key);
+        Work.charge(name.bytes);
         return Retries.call(environment, () -> store.get(name.key))
                 .map(bytes -> ByteInput.ofChecksummed("The checkpoint " + name.key, bytes));
     }
@@ -102,17 +107,19 @@ final class Checkpoints {
         long spacing =
                 Math.max(1 + heapBytes / HEAP_PER_PERIOD, at.position().equals(written) ? PERIODS_WHILE_IDLE : 1);
         boolean due = whole ? written == null || period / spacing != writtenPeriod / spacing : period != writtenPeriod;
-        if (due && heapBytes <= MAX_HEAP && writing.isDone()) {
+        // Its bytes take less than the state does, even while their array grows.
+        if (due && heapBytes <= MAX_HEAP && writing.isDone() && HeapBudget.OF_PROCESS.trySpare(heapBytes)) {
             written = whole ? at.position() : null;
             writtenPeriod = period;
-            writing = CompletableFuture.runAsync(() -> replace(name(period, whole), state, at), environment.io());
+            writing = CompletableFuture.runAsync(() -> replace(name(period, whole), state, at), environment.io())
+                    .whenComplete((_, _) -> HeapBudget.OF_PROCESS.giveBack(heapBytes));
         }
     }
 
     private void replace(Name name, TotalsState state, Snapshot at) {
         try {
             List<Name> known = list();
-            if (!known.contains(name) && write(name, state, at)) {
+            if (known.stream().noneMatch(other -> other.key.equals(name.key)) && write(name, state, at)) {
                 // The one before stays, for a node that is about to read it.
                 known.stream()
                         .filter(old -> old.millis <= name.millis && (name.whole || !old.whole))
@@ -147,17 +154,18 @@ final class Checkpoints {
 
     private Name name(long period, boolean whole) {
         long millis = period * periodMillis;
-        return new Name("%s%015d-%s".formatted(prefix, millis, whole ? "whole" : "part"), millis, whole);
+        return new Name("%s%015d-%s".formatted(prefix, millis, whole ? "whole" : "part"), millis, whole, 0);
     }
 
     private List<Name> list() {
         return Retries.call(environment, () -> store.list(prefix, "", PAGE)).stream()
-                .map(object -> NAME.matcher(object.key()))
-                .filter(Matcher::matches)
-                .map(name -> new Name(
-                        name.group(),
-                        Long.parseLong(name.group(1)),
-                        name.group(2).equals("whole")))
+                .flatMap(object -> Stream.of(NAME.matcher(object.key()))
+                        .filter(Matcher::matches)
+                        .map(name -> new Name(
+                                name.group(),
+                                Long.parseLong(name.group(1)),
+                                name.group(2).equals("whole"),
+                                object.size())))
                 .toList();
     }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.base.Work;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
@@ -34,7 +36,10 @@ record Computed(Numbering rows, List<@Nullable Object> values) {
         List<@Nullable Object> values = new ArrayList<>(rows.count());
         for (int id = 0; id < rows.count(); id++) {
             try {
+                long heldBefore = Work.heldBytes();
                 values.add(ofRow.apply(rows.firstRow(id)));
+                Work.backTo(heldBefore);
+                Work.charge(values.getLast() instanceof Boolean ? 1 : Footprint.of(values.getLast()));
             } catch (ArithmeticException _) {
                 values.add(FAILED);
             } catch (PgException e) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
@@ -40,6 +41,7 @@ record Contributions(Computed keys, Computed groups, long[] times, long[][] cell
             }
         }
 
+        Work.charge((long) Long.BYTES * cells.form.stride() * block.size());
         long[][] columns = new long[cells.form.width() - 1][];
         for (int i = 0; i < content.totals().size(); i++) {
             measure(block, content.totals().get(i), i, layout, cells, columns, failed);

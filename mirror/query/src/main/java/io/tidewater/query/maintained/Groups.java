@@ -1,5 +1,6 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.dialect.value.Footprint;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -72,7 +73,7 @@ final class Groups {
             rollup.add(tuple);
         }
         tuples[size++] = tuple;
-        bytes += Tuples.bytes(tuple) + (size > FEW ? INDEX_ENTRY_BYTES : 0);
+        bytes += Footprint.of(tuple) + (size > FEW ? INDEX_ENTRY_BYTES : 0);
         if (size > FEW && 4 * size > slots.length) {
             slots = new long[8 * Integer.highestOneBit(size)];
             for (int i = 0; i < size; i++) {

@@ -1,10 +1,12 @@
 package io.tidewater.query.maintained;
 
 import com.google.common.math.LongMath;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.scan.run.TableRows;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -21,6 +23,10 @@ import java.util.stream.Stream;
 /** Gathers rows of a shape's first table, and hands them on in large blocks, with their partners at one position. */
 final class Join implements Consumer<RowBlock> {
     private static final int BLOCK_ROWS = 1 << 18;
+    private static final long BLOCK_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, 32 << 20);
+
+    /** The parts, the whole, and what is selected or computed from that. */
+    private static final int COPIES = 3;
 
     /** Keys are read as a range if it holds at most so many numbers for each. */
     private static final int DENSE = 4;
@@ -31,6 +37,7 @@ final class Join implements Consumer<RowBlock> {
     private final Consumer<RowBlock> reader;
     private final List<RowBlock> waiting = new ArrayList<>();
     private int waitingRows;
+    private long waitingBytes;
 
     Join(
             List<TableReader> partners,
@@ -48,19 +55,25 @@ final class Join implements Consumer<RowBlock> {
         if (block.size() > 0) {
             waiting.add(block);
             waitingRows += block.size();
+            waitingBytes += block.retainedBytes();
         }
-        if (waitingRows >= BLOCK_ROWS) {
+        if (waitingRows >= BLOCK_ROWS || waitingBytes >= BLOCK_BYTES) {
             flush();
         }
     }
 
     void flush() {
-        if (waiting.isEmpty()) {
-            return;
+        if (!waiting.isEmpty()) {
+            Work.runBriefly(this::handOn);
         }
+    }
+
+    private void handOn() {
+        Work.charge(COPIES * waitingBytes);
         RowBlock rows = RowBlock.concat(waiting);
         waiting.clear();
         waitingRows = 0;
+        waitingBytes = 0;
         for (TableReader partner : partners) {
             rows = join(rows, partner);
         }
@@ -79,7 +92,7 @@ final class Join implements Consumer<RowBlock> {
             int place = index.find(keys, row);
             places[row] = place == KeyIndex.ABSENT ? missing : place;
         }
-        RowBlock joined = beside(rows, found.take(places));
+        RowBlock joined = beside(rows, take(found, places));
         if (partner.table.outer().isEmpty()) {
             return TableChanges.select(joined, row -> places[row] != missing);
         }
@@ -93,12 +106,29 @@ final class Join implements Consumer<RowBlock> {
                 places[row] = Objects.equals(holds.at(row), true) ? places[row] : missing;
             }
         }
-        return on.isEmpty() ? joined : beside(rows, found.take(places));
+        return on.isEmpty() ? joined : beside(rows, take(found, places));
+    }
+
+    /** Many rows may have one partner, whose strings are then copied for each. */
+    private static RowBlock take(RowBlock found, int[] places) {
+        long bytes = (long) Long.BYTES * places.length * found.columns().size();
+        for (ColumnVector column : found.columns()) {
+            if (column instanceof BytesVector strings
+                    && (strings.codes() == null || strings.entryCount() > places.length)) {
+                bytes += Arrays.stream(places).mapToLong(strings::length).sum();
+            }
+        }
+        Work.charge(bytes);
+        return found.take(places);
     }
 
     /** At least the rows with these keys, and last a row of nulls. */
     private RowBlock lookUp(TableReader partner, List<ColumnVector> keys) {
         List<RowBlock> blocks = new ArrayList<>();
+        Consumer<RowBlock> keep = block -> {
+            Work.charge(2 * block.retainedBytes());
+            blocks.add(block);
+        };
         int first = partner.columnIds.getFirst();
         if (keys.size() > 1) {
             KeyIndex wanted = KeyIndex.of(keys);
@@ -106,13 +136,13 @@ final class Join implements Consumer<RowBlock> {
                     .among(
                             first,
                             keys.getFirst(),
-                            block -> blocks.add(TableChanges.select(
+                            block -> keep.accept(TableChanges.select(
                                     block, row -> wanted.find(block.columns(), row) != KeyIndex.ABSENT)));
         } else {
             denseRange(first, keys.getFirst())
                     .ifPresentOrElse(
-                            range -> rowsOf.apply(partner).read(range, blocks::add),
-                            () -> rowsOf.apply(partner).among(first, keys.getFirst(), blocks::add));
+                            range -> rowsOf.apply(partner).read(range, keep),
+                            () -> rowsOf.apply(partner).among(first, keys.getFirst(), keep));
         }
         blocks.add(new RowBlock(partner.nulls(partner.columnIds.size(), 1)));
         return RowBlock.concat(blocks);

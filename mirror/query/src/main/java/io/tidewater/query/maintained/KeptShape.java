@@ -3,6 +3,7 @@ package io.tidewater.query.maintained;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.scan.Cancellation;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,6 +58,14 @@ public final class KeptShape implements Upkeep.Listener {
             long bytes,
             Duration upkeep,
             Duration plainRun) {}
+
+    private static final class Overtaken extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Overtaken() {
+            super(null, null, false, false);
+        }
+    }
 
     private final long id;
     private final Recurring query;
@@ -105,13 +115,14 @@ public final class KeptShape implements Upkeep.Listener {
         askedNanos = start;
         noteReach(question);
         // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
-        Cancellation waiting = run.cancellation().and(() -> noteReach(question));
+        Cancellation waiting = run.query().and(() -> noteReach(question));
         boolean untold = false;
         while (true) {
             Upkeep now = upkeep;
             if (untold || now == null || now.isStopped() || !query.holdsAt(snapshot)) {
-                if (awaitScan(start)) {
-                    return miss(snapshot, plain, scans);
+                Optional<T> scanned = awaitScan(start) ? scan(run, plain, scans, untold) : Optional.empty();
+                if (scanned.isPresent()) {
+                    return scanned.get();
                 }
             } else {
                 NavigableMap<Position, Keeper.State> states = now.states();
@@ -124,7 +135,7 @@ public final class KeptShape implements Upkeep.Listener {
                     long[] begun = {0};
                     Optional<Finishing.Rows> rows = run.inTurn().apply(() -> {
                         begun[0] = environment.nanoTime();
-                        return Optional.ofNullable(rows(state, question, run.evaluator()));
+                        return Work.ifAffordable(() -> rows(state, question, run.evaluator()));
                     });
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
@@ -135,7 +146,10 @@ public final class KeptShape implements Upkeep.Listener {
                 } else if (!isCrowded()
                         && ((states.isEmpty() && !isLong()) || environment.nanoTime() - start >= patienceNanos())
                         && scansWhileAwaited.tryAcquire()) {
-                    return miss(snapshot, plain, scansWhileAwaited);
+                    Optional<T> scanned = scan(run, plain, scansWhileAwaited, false);
+                    if (scanned.isPresent()) {
+                        return scanned.get();
+                    }
                 } else {
                     awaitState(now, snapshot.position(), waiting);
                 }
@@ -200,12 +214,40 @@ public final class KeptShape implements Upkeep.Listener {
         }
     }
 
-    private <T> T miss(Snapshot snapshot, Supplier<T> plain, Semaphore taken) {
+    /**
+     * A run that proves slow gives its place to others, which may be quick. Empty if the shape has reached its position
+     * while it waited for the engine.
+     *
+     * @param untold whether the shape has already failed to answer it
+     */
+    private <T> Optional<T> scan(Statement.Run run, Supplier<T> plain, Semaphore taken, boolean untold) {
+        var holdsPlace = new AtomicBoolean(true);
+        Runnable leave = () -> {
+            if (holdsPlace.getAndSet(false)) {
+                taken.release();
+            }
+        };
+        Runnable whenSlow = () -> {
+            leave.run();
+            if (!untold && hasReached(run.snapshot())) {
+                throw new Overtaken();
+            }
+        };
         try {
-            return miss(snapshot, plain);
+            return Optional.of(run.query().ifSlow(whenSlow, () -> miss(run.snapshot(), plain)));
+        } catch (Overtaken _) {
+            return Optional.empty();
         } finally {
-            taken.release();
+            leave.run();
         }
+    }
+
+    private boolean hasReached(Snapshot snapshot) {
+        Upkeep now = upkeep;
+        return now != null
+                && !now.isStopped()
+                && query.holdsAt(snapshot)
+                && now.states().ceilingKey(snapshot.position()) != null;
     }
 
     private <T> T miss(Snapshot snapshot, Supplier<T> plain) {
@@ -291,6 +333,15 @@ public final class KeptShape implements Upkeep.Listener {
             drop("nobody has run it lately");
         }
         node.keepWithinCores();
+    }
+
+    @Override
+    public void building(long nanos) {
+        if (account.hasBuiltTooLong(nanos)) {
+            drop("its build cost more than it saved");
+        } else if (environment.nanoTime() - askedNanos > IDLE_NANOS) {
+            drop("nobody has run it lately");
+        }
     }
 
     private boolean isMisjudged() {

@@ -1,5 +1,6 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.base.Work;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -72,6 +73,7 @@ final class Partition {
 
     /** Of each group in turn: whole buckets by their totals, and those at the edges row by row. */
     long[] totals(long from, long to) {
+        Work.charge((long) Long.BYTES * form.stride() * groupCount);
         long[] totals = form.noTotals(groupCount);
         for (Bucket bucket : buckets) {
             bucket.addTo(totals, from, to);

@@ -8,9 +8,10 @@ import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.NoShapeException;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.follow.Database;
-import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One translation of a query that recurs, and its shapes. */
 public final class Statement {
     private static final int MAX_SHAPES = 32;
+    private static final int MAX_PINNED_BYTES = 1 << 20;
 
     /** A run whose window reaches below a shape's floor, or is cut more finely, goes to another shape, which must pay for itself. */
     private static final int WINDOWS = 3;
@@ -43,7 +45,7 @@ public final class Statement {
             Database database,
             Snapshot snapshot,
             Evaluator evaluator,
-            Cancellation cancellation,
+            RunningQuery query,
             Runnable moveOn,
             Function<Supplier<Optional<Finishing.Rows>>, Optional<Finishing.Rows>> inTurn) {}
 
@@ -142,6 +144,9 @@ public final class Statement {
     private @Nullable KeptShape choose(Shape unpinned, List<Boolean> switched, Question question, Run run) {
         List<@Nullable Object> pinned = new ArrayList<>(unpinned.pinned().size());
         unpinned.pinned().forEach(value -> pinned.add(run.evaluator.value(value)));
+        if (Footprint.of(pinned) > MAX_PINNED_BYTES) {
+            throw new NoShapeException("its parameters are too large to keep");
+        }
         KeptShape widest = null;
         Variant free = null;
         for (int window = unpinned.window().isPresent() ? WINDOWS - 1 : 0; window >= 0; window--) {
@@ -169,7 +174,7 @@ public final class Statement {
                 return null;
             }
         }
-        return shapes.computeIfAbsent(variant, _ -> {
+        KeptShape watched = shapes.computeIfAbsent(variant, _ -> {
             Shape pinned = variant.pinned.isEmpty() ? unpinned : unpinned.pinnedTo(variant.switched, variant.pinned);
             List<TableSchema> read = pinned.tables().stream()
                     .map(table -> schemas.apply(table.scan().table()))
@@ -177,5 +182,14 @@ public final class Statement {
             return node.newShape(new Recurring(
                     sql, meaning, variant.database, pinned, read, snapshot.tables(), snapshot.database()));
         });
+        node.noteWatched(watched, this, Footprint.of(variant.pinned));
+        return watched;
+    }
+
+    /** Lets go of a shape's parameters, unless it runs or is barred. */
+    void forget(KeptShape kept) {
+        if (!kept.isRunning() && !kept.isBarred()) {
+            shapes.values().remove(kept);
+        }
     }
 }

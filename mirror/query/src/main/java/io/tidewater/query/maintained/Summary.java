@@ -1,6 +1,8 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.dialect.value.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -44,6 +46,7 @@ record Summary(int[] present, IntFunction<@Nullable Object> tuples, long[] total
     }
 
     private Summary rolledUp(Rollup.View rollup, Entries.Form form) {
+        Work.charge((long) Long.BYTES * form.stride() * rollup.count());
         long[] sums = form.noTotals(rollup.count());
         long[] counts = new long[rollup.count()];
         for (int group : present) {
@@ -63,6 +66,8 @@ record Summary(int[] present, IntFunction<@Nullable Object> tuples, long[] total
         var groups = new Groups(null);
         List<int[]> numbers = new ArrayList<>();
         for (Summary each : ofKeys) {
+            Work.charge(each.present.length
+                    * (Footprint.OBJECT * (2L + 3L * content.counted()) + (long) Long.BYTES * form.stride()));
             int[] merged = new int[each.present.length];
             for (int i = 0; i < merged.length; i++) {
                 Object tuple = each.tuples.apply(each.present[i]);

@@ -1,5 +1,6 @@
 package io.tidewater.query.maintained;
 
+import io.tidewater.base.Work;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.run.TableRows;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -137,7 +138,7 @@ final class TableChanges {
     ColumnVector differingStarts(Supplier<TableRows> old, Filter filter) {
         List<RowBlock> blocks = new ArrayList<>(List.of(new RowBlock(table.nulls(table.columnIds.size(), 0))));
         if (rewrites.size() > 0) {
-            replaced(old.get(), blocks::add);
+            replaced(old.get(), block -> blocks.add(held(block)));
         }
         written(filter, block -> blocks.add(held(block)));
         RowBlock both = RowBlock.concat(blocks);
@@ -199,6 +200,8 @@ final class TableChanges {
         if (keysHeld > allowance.maxChangedKeys()) {
             throw new RebuildException();
         }
+        // It is joined with the others, and then sorted or numbered.
+        Work.charge(3 * block.retainedBytes());
         return block;
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.query.maintained;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.schema.TableSchema;
@@ -206,7 +207,7 @@ final class TotalsKeeper implements Keeper {
                     before != null ? before : new Partition(cells.form, new Groups(Rollup.of(content))),
                     before == null,
                     new Entries(cells.form));
-            waitingBytes += before != null ? 0 : draft.before.bytes + Tuples.bytes(key);
+            waitingBytes += before != null ? 0 : draft.before.bytes + Footprint.of(key);
             drafts.put(key, draft);
         }
         return draft;
@@ -224,8 +225,8 @@ final class TotalsKeeper implements Keeper {
     }
 
     private void put(Object key, @Nullable Partition before, Partition partition) {
-        bytes -= before == null ? 0 : before.bytes + Tuples.bytes(key);
-        bytes += partition.isEmpty() ? 0 : partition.bytes + Tuples.bytes(key);
+        bytes -= before == null ? 0 : before.bytes + Footprint.of(key);
+        bytes += partition.isEmpty() ? 0 : partition.bytes + Footprint.of(key);
         partitions = partition.isEmpty() ? partitions.minus(key) : partitions.plus(key, partition);
     }
 

@@ -1,9 +1,11 @@
 package io.tidewater.query.maintained;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.shape.Shape;
+import io.tidewater.dialect.value.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -71,6 +73,7 @@ record TotalsState(
 
     /** A group's rows may differ in what the query takes from any of them, and are then kept apart here. */
     private boolean areDistinct(Summary summary) {
+        Work.charge(2L * Footprint.OBJECT * summary.present().length);
         Set<@Nullable Object> seen = new HashSet<>();
         return Arrays.stream(summary.present())
                 .mapToObj(summary.tuples())
@@ -123,6 +126,7 @@ record TotalsState(
         int groups = shown();
         int totals = content.totals().size();
         Object tuple = summary.tuples().apply(group);
+        Work.charge(Footprint.OBJECT * (1L + totals + content.counted()) + (long) Long.BYTES * groups);
         @Nullable Object[] row = new Object[groups + totals + content.counted()];
         for (int i = 0; i < groups; i++) {
             row[i] = Tuples.get(tuple, groups, i);

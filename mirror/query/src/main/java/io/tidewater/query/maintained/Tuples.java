@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Several values as one key of a map. A lone value stands for itself, which saves an object for each row. */
 final class Tuples {
-    private static final int VALUE_BYTES = 48;
 
     private Tuples() {}
 
@@ -33,16 +32,5 @@ final class Tuples {
 
     static @Nullable Object get(@Nullable Object tuple, int size, int index) {
         return size == 1 ? tuple : ((List<?>) Objects.requireNonNull(tuple)).get(index);
-    }
-
-    /** Roughly the heap that a tuple or a value takes. */
-    static long bytes(@Nullable Object value) {
-        long bytes = VALUE_BYTES;
-        if (value instanceof List<?> values) {
-            for (Object each : values) {
-                bytes += bytes(each);
-            }
-        }
-        return value instanceof String text ? bytes + 2L * text.length() : bytes;
     }
 }

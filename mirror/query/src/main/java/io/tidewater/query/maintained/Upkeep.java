@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.base.Work;
 import io.tidewater.query.follow.Mirror;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.run.TableRows;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,12 +37,16 @@ final class Upkeep implements Allowance {
     private static final int MAX_STOPS_FOR_CROWD = 2;
     private static final int BYTES_PER_CHANGED_KEY = 256;
     private static final Duration IDLE_WAIT = Duration.ofMillis(100);
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
     /** What the upkeep tells its owner, on its own thread. */
     interface Listener {
         void worked(long cpuNanos, boolean building);
 
         void grew();
+
+        /** A build has been scanning for so long. Any of its threads may say so. */
+        void building(long nanos);
 
         boolean isCrowded();
     }
@@ -60,6 +66,8 @@ final class Upkeep implements Allowance {
     private volatile long floor;
     private volatile long bytes;
     private volatile @Nullable String stopped;
+    private volatile long lookedNanos;
+    private volatile OptionalLong scanningSince = OptionalLong.empty();
     private long cpuNanos;
 
     /** @param isLong whether its build would read so many rows that it is to be stored */
@@ -72,6 +80,7 @@ final class Upkeep implements Allowance {
         mirror = node.mirror;
         environment = node.environment;
         policy = node.policy;
+        lookedNanos = environment.nanoTime();
         floor = reach.floor();
         checkpoints = isLong && query.canBeStored()
                 ? new Checkpoints(node.store, environment, query, builds().checkpointPeriod())
@@ -120,8 +129,11 @@ final class Upkeep implements Allowance {
     Optional<String> run(boolean mayScan) {
         try {
             for (boolean again = false; ; again = true) {
+                scanningSince = OptionalLong.empty();
                 try {
-                    Optional<Build.Done> built = new Build(query, this, environment, checkpoints).run(mayScan || again);
+                    boolean scans = mayScan || again;
+                    Optional<Build.Done> built =
+                            Work.run(this::check, () -> new Build(query, this, environment, checkpoints).run(scans));
                     if (built.isEmpty()) {
                         return Optional.empty();
                     }
@@ -151,6 +163,7 @@ final class Upkeep implements Allowance {
     }
 
     private void follow(Keeper keeper, Snapshot start) {
+        scanningSince = OptionalLong.empty();
         Snapshot current = start;
         publish(TreePMap.singleton(current.position(), keeper.state()));
         account(true);
@@ -167,7 +180,7 @@ final class Upkeep implements Allowance {
                     current = next;
                 }
             }
-            boolean filled = keeper.fill(current);
+            boolean filled = fill(keeper, current);
             if (filled) {
                 add(current.position(), keeper.state(), served);
             }
@@ -183,9 +196,16 @@ final class Upkeep implements Allowance {
         }
     }
 
+    private boolean fill(Keeper keeper, Snapshot at) {
+        return Work.run(this::check, () -> keeper.fill(at));
+    }
+
     private void advance(Keeper keeper, Snapshot from, Snapshot to) {
         try {
-            keeper.advance(Tables.of(from), to, raiseFloor());
+            var _ = Work.run(this::check, () -> {
+                keeper.advance(Tables.of(from), to, raiseFloor());
+                return keeper;
+            });
         } catch (RebuildException e) {
             // Until that batch is served, the states still answer, and a new build would only meet it again.
             for (Mirror.Outlook now = outlook();
@@ -238,12 +258,19 @@ final class Upkeep implements Allowance {
     }
 
     Mirror.Outlook outlook() {
+        Mirror.Outlook outlook = lookAround();
+        check();
+        return outlook;
+    }
+
+    private Mirror.Outlook lookAround() {
+        lookedNanos = environment.nanoTime();
         Mirror.Outlook outlook = mirror.outlook(query.database());
         List<Snapshot> snapshots = outlook.snapshots();
         if (snapshots.isEmpty() || !query.holdsAt(snapshots.getFirst())) {
             stop("a schema changed");
         }
-        check();
+        scanningSince.ifPresent(since -> listener.building(environment.nanoTime() - since));
         return outlook;
     }
 
@@ -278,6 +305,10 @@ final class Upkeep implements Allowance {
 
     @Override
     public void check() {
+        // One step can take hours, if its rows are costly.
+        if (environment.nanoTime() - lookedNanos > LOOK_INTERVAL.toNanos()) {
+            var _ = lookAround();
+        }
         if (stopped != null) {
             throw new CancellationException(stopped);
         }
@@ -296,11 +327,12 @@ final class Upkeep implements Allowance {
     @Override
     public void share(int mostThreads, BooleanSupplier step) {
         long start = environment.nanoTime();
+        scanningSince = OptionalLong.of(scanningSince.orElse(start));
         long round = builds().round().toNanos();
         int threads = Math.clamp((long) policy.cores(), 1, Math.clamp(mostThreads, 1, builds().threads()));
         try {
             environment.inParallel(Collections.nCopies(threads, step), each -> {
-                while (each.getAsBoolean() && environment.nanoTime() - start < round) {
+                while (Work.run(this::check, each::getAsBoolean) && environment.nanoTime() - start < round) {
                     check();
                 }
                 return each;

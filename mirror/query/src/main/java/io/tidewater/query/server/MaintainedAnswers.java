@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translator;
@@ -15,10 +16,10 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.shape.ShapedParts;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.engine.Answer;
-import io.tidewater.query.engine.JavaAnswer;
 import io.tidewater.query.engine.QueryEngine;
 import io.tidewater.query.follow.Database;
 import io.tidewater.query.maintained.KeptShape;
@@ -26,6 +27,7 @@ import io.tidewater.query.maintained.MaintainedQueries;
 import io.tidewater.query.maintained.Statement;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SystemRows;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -97,9 +99,11 @@ final class MaintainedAnswers implements Shortcut {
         return form.whole.answer(
                 run(query),
                 (shape, rows) -> {
-                    hits.increment();
                     checks.offer(query, query.plan(), shape, rows);
-                    return JavaAnswer.of(query.plan().translation().plan().slots(), rows.values());
+                    Optional<Answer> held =
+                            engine.hold(query.plan().translation().plan().slots(), rows.values(), query.running());
+                    held.ifPresent(_ -> hits.increment());
+                    return held.orElseGet(otherwise);
                 },
                 otherwise);
     }
@@ -116,11 +120,14 @@ final class MaintainedAnswers implements Shortcut {
         return part.statement.answer(
                 run(query),
                 (shape, rows) -> {
-                    if (rows.values().size() > MAX_HANDED_ROWS) {
+                    Optional<SystemRows> handed = rows.values().size() > MAX_HANDED_ROWS
+                            ? Optional.empty()
+                            : Work.ifAffordable(() -> carried(part, rows.values()));
+                    if (handed.isEmpty()) {
                         return otherwise.get();
                     }
                     checks.offer(query, part.plan, shape, rows);
-                    query.scope().supply(part.table, carried(part, rows.values()));
+                    query.scope().supply(part.table, handed.get());
                     return fromParts(query, left.subList(1, left.size()), rest, otherwise);
                 },
                 otherwise);
@@ -130,6 +137,7 @@ final class MaintainedAnswers implements Shortcut {
         List<Slot> slots = part.plan.translation().plan().slots();
         var carried = new SystemRows(part.table);
         for (@Nullable Object[] row : rows) {
+            Work.charge(2 * Footprint.of(Arrays.asList(row)));
             carried.add();
             for (int i = 0; i < row.length; i++) {
                 Object value = row[i];

@@ -17,7 +17,7 @@ final class PreparedQuery {
     private final List<PgType> declaredTypes;
     private final List<PgType> parameterTypes;
     private final boolean readsOnlyNodeState;
-    private final QueryPlan firstPlan;
+
     private List<Field> fields;
     private Reading reading;
 
@@ -35,7 +35,7 @@ final class PreparedQuery {
                 })
                 .toList();
         readsOnlyNodeState = plan.readsOnlyNodeState();
-        firstPlan = plan;
+
         fields = plan.fields();
     }
 
@@ -65,7 +65,7 @@ final class PreparedQuery {
     }
 
     boolean isBrief() {
-        return firstPlan.isBrief();
+        return reading.translated().isBrief();
     }
 
     boolean readsOnlyNodeState() {

@@ -13,6 +13,7 @@ import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.AnswerRows;
 import io.tidewater.query.engine.Failures;
+import io.tidewater.query.engine.QueryEngine;
 import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.server.PreparedQuery.Reading;
 import io.tidewater.query.server.SessionConventions.Meaning;
@@ -114,7 +115,7 @@ final class QueryRunner implements AutoCloseable {
             reads.checkAge(startNanos);
         });
         activity.started(query.statement(), start, running);
-        Function<@Nullable Snapshot, T> work = snapshot -> {
+        Function<@Nullable Snapshot, T> work = snapshot -> QueryEngine.work(reads::checkWanted, () -> {
             if (snapshot != null) {
                 description.check(snapshot, query.query());
             }
@@ -135,7 +136,7 @@ final class QueryRunner implements AutoCloseable {
                     new BoundQuery(plan, scope, scope.execution(values, transactionStart, start), running));
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
-        };
+        });
         try {
             admitArrays(parameters);
             T result = query.readsOnlyNodeState() ? work.apply(null) : reads.read(work, discard, query.isBrief());
@@ -203,8 +204,8 @@ final class QueryRunner implements AutoCloseable {
                 .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
                 .toList();
         Catalog catalog = namespace.catalog(client.database(), meaning.path());
-        return shared.translations()
-                .translate(namespace, new Translator.Request(query, oids, meaning.conventions(), catalog));
+        var request = new Translator.Request(query, oids, meaning.conventions(), catalog);
+        return QueryEngine.work(reads::checkWanted, () -> shared.translations().translate(namespace, request));
     }
 
     /** Asks the store before it refuses, so that a grant works as soon as it is made. */

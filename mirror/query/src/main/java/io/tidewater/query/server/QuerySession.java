@@ -76,7 +76,7 @@ final class QuerySession implements Session {
     private Result select(PreparedQuery query, Values values) {
         long startNanos = shared.context().environment().nanoTime();
         Result rows = runner.run(query, values);
-        if (query.reading().translated().plan().isRepeatable()) {
+        if (query.reading().translated().isRepeatable()) {
             shared.workload().note(client, query.query(), values, startNanos);
         }
         return rows;
@@ -121,6 +121,11 @@ final class QuerySession implements Session {
         cursors.endTransaction(committed);
         reads.endTransaction();
         runner.endTransaction();
+    }
+
+    @Override
+    public boolean sharesPlans() {
+        return true;
     }
 
     @Override

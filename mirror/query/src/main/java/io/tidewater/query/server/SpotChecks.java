@@ -5,9 +5,11 @@ import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.QueryEngine;
@@ -74,7 +76,24 @@ final class SpotChecks {
     }
 
     private void check(BoundQuery query, KeptShape shape, Finishing.Rows rows, long start) {
+        try {
+            QueryEngine.work(Cancellation.NONE, () -> Work.ifAffordable(() -> agree(query, rows)))
+                    .ifPresent(agreed -> {
+                        shape.checked(agreed, environment.nanoTime() - start);
+                        done.increment();
+                    });
+        } catch (RuntimeException e) {
+            // A scan may meet a row that fails where the shape did not, and may lose its snapshot or its turn.
+            LOG.debug("Could not check a maintained answer", e);
+        } finally {
+            rest(start);
+        }
+    }
+
+    private boolean agree(BoundQuery query, Finishing.Rows rows) {
         List<Slot> slots = query.plan().translation().plan().slots();
+        Multiset<List<@Nullable String>> kept = HashMultiset.create();
+        rows.values().forEach(row -> kept.add(texts(slots, column -> row[column])));
         try (Answer answer = engine.run(query.job(false), query.running())) {
             Multiset<List<@Nullable String>> scanned = HashMultiset.create();
             for (Batch next; (next = answer.next()) != null; ) {
@@ -89,15 +108,7 @@ final class SpotChecks {
                                     slots.get(column).type())));
                 }
             }
-            Multiset<List<@Nullable String>> kept = HashMultiset.create();
-            rows.values().forEach(row -> kept.add(texts(slots, column -> row[column])));
-            shape.checked(rows.arbitrary() || kept.equals(scanned), environment.nanoTime() - start);
-            done.increment();
-        } catch (RuntimeException e) {
-            // A scan may meet a row that fails where the shape did not, and may lose its snapshot or its turn.
-            LOG.debug("Could not check a maintained answer", e);
-        } finally {
-            rest(start);
+            return rows.arbitrary() || kept.equals(scanned);
         }
     }
 
@@ -115,6 +126,7 @@ final class SpotChecks {
             SqlType type = slots.get(i).type();
             texts.add(value == null ? null : ValueText.print(value, type, ZoneOffset.UTC));
         }
+        Work.charge(Footprint.OBJECT + Footprint.of(texts));
         return texts;
     }
 }

@@ -3,7 +3,9 @@ package io.tidewater.query.server;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.shape.LiteralOperands;
@@ -13,6 +15,7 @@ import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +28,13 @@ final class Translations {
     /** A statement that fails slowly must not make all who send it wait in a row. */
     private static final Duration TURN_PATIENCE = Duration.ofSeconds(10);
 
-    private static final long MAX_CHARACTERS = 8 << 20;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    /** What a plan takes for each character of its texts. */
+    private static final int BYTES_PER_CHARACTER = 16;
+
+    private static final long MAX_CHARACTERS =
+            Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_CHARACTER);
 
     /** Snapshots share one list and one set of attributes for as long as their schemas hold, so identity will do. */
     private record Schemas(List<TableSchema> tables, Attributes database) {
@@ -41,8 +50,48 @@ final class Translations {
         }
     }
 
-    /** @param literals the values of the plan's parameters, if those stand for the statement's literals */
-    record Translated(Translator.Request request, QueryPlan plan, List<String> literals) {}
+    /** What a session keeps of a statement. Its plan counts only against the cache, so it goes if the heap needs the room. */
+    final class Translated {
+        private final RelationNamespace namespace;
+        private final Translator.Request request;
+        private final List<String> literals;
+        private final boolean repeatable;
+        private SoftReference<QueryPlan> plan;
+
+        private Translated(Translator.Request request, QueryPlan plan, List<String> literals) {
+            this.request = request;
+            this.literals = literals;
+            this.plan = new SoftReference<>(plan);
+            namespace = plan.namespace();
+            repeatable = plan.isRepeatable();
+        }
+
+        QueryPlan plan() {
+            QueryPlan known = plan.get();
+            if (known == null) {
+                known = planOf(namespace, request);
+                plan = new SoftReference<>(known);
+            }
+            return known;
+        }
+
+        /** The values of the plan's parameters, if those stand for the statement's literals. */
+        List<String> literals() {
+            return literals;
+        }
+
+        boolean isRepeatable() {
+            return repeatable;
+        }
+
+        boolean isBrief() {
+            QueryPlan known = plan.get();
+            return known != null && known.isBrief();
+        }
+    }
+
+    /** @param characters what it counts as in the cache */
+    private record Cached(QueryPlan plan, int characters) {}
 
     /** Which literals have differed among the statements that are otherwise alike. */
     private static final class Variation {
@@ -74,11 +123,10 @@ final class Translations {
             .maximumSize(16)
             .build(schemas -> new RelationNamespace(schemas.tables(), schemas.database()));
 
-    private final Cache<Translator.Request, QueryPlan> plans = Caffeine.newBuilder()
+    private final Cache<Translator.Request, Cached> plans = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MAX_CHARACTERS)
-            .<Translator.Request, QueryPlan>weigher((request, plan) ->
-                    1024 + request.sql().length() + plan.translation().sql().length())
+            .<Translator.Request, Cached>weigher((_, cached) -> cached.characters)
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
 
@@ -111,9 +159,11 @@ final class Translations {
         }
         Template.Filled filled = template.fill(varying);
         Optional<Translated> shared = attempt(namespace, request.with(filled.sql(), filled.oids()));
-        Optional<LiteralOperands> operands = shared.flatMap(found -> found.plan.literalOperands());
+        Optional<LiteralOperands> operands =
+                shared.flatMap(found -> found.plan().literalOperands());
         if (operands.filter(found -> found.accepts(filled.values())).isPresent()) {
-            return new Translated(shared.orElseThrow().request, shared.orElseThrow().plan, filled.values());
+            return new Translated(
+                    shared.orElseThrow().request, shared.orElseThrow().plan(), filled.values());
         }
         Translated own = withConstants(namespace, request, template);
         if (operands.isEmpty()) {
@@ -142,18 +192,21 @@ final class Translations {
     }
 
     private Translated asWritten(RelationNamespace namespace, Translator.Request request) {
-        QueryPlan plan = plans.getIfPresent(request);
-        return new Translated(request, plan != null ? plan : translateOnce(namespace, request), List.of());
+        return new Translated(request, planOf(namespace, request), List.of());
+    }
+
+    private QueryPlan planOf(RelationNamespace namespace, Translator.Request request) {
+        Cached known = plans.getIfPresent(request);
+        return (known != null ? known : translateOnce(namespace, request)).plan;
     }
 
     /** On a new node a thousand sessions that each translated it would link the same code, and take a minute. */
-    private QueryPlan translateOnce(RelationNamespace namespace, Translator.Request request) {
+    private Cached translateOnce(RelationNamespace namespace, Translator.Request request) {
         Lock turn = turns.get(request, _ -> new ReentrantLock());
-        boolean mine = Uninterruptibles.tryLockUninterruptibly(turn, TURN_PATIENCE);
+        boolean mine = awaitTurn(turn);
         try {
-            QueryPlan known = plans.getIfPresent(request);
-            QueryPlan made =
-                    known != null ? known : new QueryPlan(request.sql(), namespace, Translator.translate(request));
+            Cached known = plans.getIfPresent(request);
+            Cached made = known != null ? known : make(namespace, request);
             // Sessions that translate it at the same time must end up with one plan, and so with one shape.
             return plans.get(request, _ -> made);
         } finally {
@@ -161,5 +214,24 @@ final class Translations {
                 turn.unlock();
             }
         }
+    }
+
+    private static boolean awaitTurn(Lock turn) {
+        for (long left = TURN_PATIENCE.dividedBy(CHECK_INTERVAL); left > 0; left--) {
+            if (Uninterruptibles.tryLockUninterruptibly(turn, CHECK_INTERVAL)) {
+                return true;
+            }
+            Work.check();
+        }
+        return false;
+    }
+
+    /** What translating has charged are its computed constants, which need be in neither text. */
+    private static Cached make(RelationNamespace namespace, Translator.Request request) {
+        long heldBefore = Work.heldBytes();
+        var plan = new QueryPlan(request.sql(), namespace, Translator.translate(request));
+        long texts = (long) request.sql().length() + plan.translation().sql().length();
+        return new Cached(
+                plan, Ints.saturatedCast(1024 + texts + (Work.heldBytes() - heldBefore) / BYTES_PER_CHARACTER));
     }
 }

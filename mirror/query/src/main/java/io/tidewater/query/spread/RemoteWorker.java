@@ -10,6 +10,7 @@ import io.tidewater.scan.split.SplitCodec;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -72,6 +73,11 @@ public record RemoteWorker(NodeSpec node, SSLContext tls, Environment environmen
     }
 
     private static byte[] read(InputStream in) throws IOException {
-        return in.readNBytes(new DataInputStream(in).readInt());
+        int length = new DataInputStream(in).readInt();
+        byte[] message = in.readNBytes(length);
+        if (message.length < length) {
+            throw new EOFException("The peer hung up within a message");
+        }
+        return message;
     }
 }

@@ -2,15 +2,19 @@ package io.tidewater.query.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
 import io.tidewater.query.duckdb.DuckQuery;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.testkit.Eventually;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -217,6 +221,52 @@ class QueryEngineTest {
             }
             assertThat(rows).isEqualTo(3_000_000);
         }
+    }
+
+    @Test
+    void pausedResultsGiveWayToAnotherUsersQuery() {
+
+        List<Answer> paused = new ArrayList<>();
+        try {
+            for (int rows = 1_000_000; rows > 20_000; ) {
+                String holding = "SELECT a.range FROM range(100000000) a JOIN range(%d) b ON a.range %% 1000 = b.range"
+                        .formatted(rows);
+                var job = new Job(new Job.Call(new DuckQuery(holding, List.of()), List.of()), List::of, null);
+                try {
+                    paused.add(engine.run(job, new RunningQuery("ben", Cancellation.NONE)));
+                } catch (PgException e) {
+                    assertThat(e.state()).isEqualTo(SqlState.OUT_OF_MEMORY);
+                    rows /= 2;
+                }
+            }
+
+            Eventually.until(
+                    "it is answered",
+                    () -> catchThrowable(() -> sum("SELECT count(DISTINCT range) FROM range(3000000)")) == null);
+
+            assertThat(paused)
+                    .anySatisfy(answer -> assertThatThrownBy(answer::next).hasMessageContaining("other users needed"));
+        } finally {
+            paused.forEach(Answer::close);
+        }
+    }
+
+    /** DuckDB heeds no interrupt within one call of a function, or while it plans. */
+    @Test
+    void aClientDoesNotWaitForAQueryThatWillNotStop() {
+        sum("SELECT length(repeat('a', 2))");
+        Number worker = metrics.gauges().get(Gauges.WORKER_PID);
+        long start = System.nanoTime();
+        Cancellation soon = () -> {
+            if (System.nanoTime() - start > 2_000_000_000L) {
+                throw new IllegalStateException("cancelled");
+            }
+        };
+
+        assertThatThrownBy(() -> sum("SELECT (repeat('a', 200) LIKE '" + "%a".repeat(20) + "%b_')::BIGINT", soon))
+                .hasMessage("cancelled");
+
+        assertThat(metrics.gauges()).as("before that has ended the worker").containsEntry(Gauges.WORKER_PID, worker);
     }
 
     private long spilledBytes() {

@@ -274,7 +274,30 @@ public final class ShopHistory {
         written.begin();
         orders.put(
                 orders.rows.containsKey(List.<Object>of(id)) ? "update" : "insert",
-                Arrays.asList(id, account, null, null, qty, null, 0L, null));
+                new ArrayList<>(Arrays.asList(id, account, null, null, qty, null, 0L, null)));
+        written.publish(0);
+    }
+
+    /** Writes orders of one account, each with another status of about this length, and serves them. */
+    public void putLongOrders(long firstId, int count, long account, int length) {
+        written.begin();
+        for (long id = firstId; id < firstId + count; id++) {
+            tables.get(2)
+                    .put(
+                            "insert",
+                            new ArrayList<>(
+                                    Arrays.asList(id, account, id + "x".repeat(length), null, 1L, null, 0L, null)));
+        }
+        written.publish(0);
+    }
+
+    public void beginCopyOfOrders() {
+        written.beginCopy(tables.get(2).id);
+        written.publish(0);
+    }
+
+    public void addColumnToOrders() {
+        addColumn(tables.get(2));
         written.publish(0);
     }
 

@@ -126,6 +126,11 @@ final class WrittenMirror {
         unpublished.add(new SchemaChange.Define(new Position(position), table));
     }
 
+    void beginCopy(int tableId) {
+        begin();
+        unpublished.add(new SchemaChange.Copying(new Position(position), tableId, true));
+    }
+
     void drop(int tableId) {
         begin();
         model.define(position, tableId, null);

@@ -1,10 +1,12 @@
 package io.tidewater.scan.column;
 
+import io.tidewater.base.Work;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.filter.Filter.Bound;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,16 @@ public sealed interface ValueSet permits LongSet, BytesSet {
                 : BytesSet.of(order, values.stream().map(ValueOrder::bytes).toList());
     }
 
-    /** The values in the vectors, without their nulls. */
+    /** The most that a set of these values takes. One of byte strings holds each twice, and has a hash table. */
+    private static long bytesFor(ColumnVector values) {
+        return values instanceof BytesVector strings
+                ? 2 * strings.valueBytes(0, strings.size()) + 160L * strings.size()
+                : 64L * values.size();
+    }
+
+    /** The values in the vectors, without their nulls. It is charged to the {@link Work}. */
     static ValueSet ofVectors(ValueOrder order, List<ColumnVector> vectors) {
+        vectors.forEach(vector -> Work.charge(bytesFor(vector)));
         return order.isLong() ? LongSet.ofVectors(order, vectors) : BytesSet.ofVectors(order, vectors);
     }
 

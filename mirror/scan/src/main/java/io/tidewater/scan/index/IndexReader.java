@@ -3,6 +3,7 @@ package io.tidewater.scan.index;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.column.DecodedColumn;
@@ -56,6 +57,9 @@ public final class IndexReader {
 
     /** Their entries are held decoded all at once. */
     private static final int PAGES_PER_BUNDLE = 64;
+
+    /** They are joined, sifted, sorted and written. */
+    private static final int COPIES_OF_A_BUNDLE = 4;
 
     private final Storage storage;
     private final Cache<Extent, byte[]> cache;
@@ -112,6 +116,9 @@ public final class IndexReader {
         }
         long found = 0;
         for (List<Piece> bundle : Lists.partition(pages, PAGES_PER_BUNDLE)) {
+            long bundleBytes = COPIES_OF_A_BUNDLE
+                    * bundle.stream().mapToLong(page -> page.file.groupBytes()).sum();
+            Work.charge(bundleBytes);
             RowBlock entries = RowBlock.concat(each(bundle, page -> entries(page, condition, columns)));
             found += entries.size();
             if (found > limit) {
@@ -120,6 +127,7 @@ public final class IndexReader {
             if (entries.size() > 0) {
                 use.accept(entries);
             }
+            Work.release(bundleBytes);
         }
         return true;
     }

@@ -1,6 +1,7 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Comparators;
+import io.tidewater.base.Work;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.split.Predicate;
@@ -30,6 +31,8 @@ final class BestRows {
 
     /** Ties can be any number, so past this many rows they are no longer collected. */
     private static final int MAX_HELD_ROWS = 4 * MAX_LIMIT;
+
+    private static final long VALUE_BYTES = 64;
 
     private final TopN topN;
     private final Column column;
@@ -83,9 +86,11 @@ final class BestRows {
             Optional<Value> value =
                     Optional.ofNullable(values.value(rows[topN.descending() ? rows.length - 1 - i : i]));
             if (worstFirst.size() < topN.limit()) {
+                Work.charge(bytes(value));
                 worstFirst.add(value);
             } else if (ranking.compare(value, worstFirst.element()) < 0) {
-                worstFirst.remove();
+                Work.charge(bytes(value));
+                Work.release(bytes(worstFirst.remove()));
                 worstFirst.add(value);
             }
         }
@@ -101,6 +106,10 @@ final class BestRows {
         hits = new ArrayList<>(hits());
         heldRows = hits.stream().mapToLong(held -> held.rows().length).sum();
         return heldRows <= MAX_HELD_ROWS / 2;
+    }
+
+    private static long bytes(Optional<Value> value) {
+        return VALUE_BYTES + (value.orElse(null) instanceof Value.OfBytes(byte[] bytes) ? bytes.length : 0);
     }
 
     /** The first N rows, and all that tie with the last of them. */

@@ -1,10 +1,13 @@
 package io.tidewater.scan.run;
 
+import io.tidewater.base.Work;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,13 +17,18 @@ record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading re
         implements TableScan {
     @Override
     public Optional<ValueSet> values(Column column) {
-        return Optional.of(ValueSet.ofVectors(
-                ValueOrder.of(column.type()),
-                hits.stream()
-                        .map(hit -> view.group(hit.part(), hit.group())
-                                .column(column)
-                                .take(hit.rows()))
-                        .toList()));
+        return Work.ifAffordable(() -> {
+            List<ColumnVector> vectors = new ArrayList<>();
+            long taken = 0;
+            for (Hit hit : hits) {
+                vectors.add(view.group(hit.part(), hit.group()).column(column).take(hit.rows()));
+                Work.charge(vectors.getLast().retainedBytes());
+                taken += vectors.getLast().retainedBytes();
+            }
+            ValueSet values = ValueSet.ofVectors(ValueOrder.of(column.type()), vectors);
+            Work.release(taken);
+            return values;
+        });
     }
 
     @Override

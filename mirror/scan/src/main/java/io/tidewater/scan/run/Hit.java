@@ -19,6 +19,10 @@ record Hit(Part part, int group, int[] rows, @Nullable Group passing) {
         return passing != null ? passing : view.group(part, group);
     }
 
+    long bytes() {
+        return 64 + (long) Integer.BYTES * rows.length;
+    }
+
     /** For holding many, which must not keep their groups' bytes alive. */
     Hit detached() {
         return new Hit(part, group, rows);

@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import io.tidewater.base.Work;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.IndexReader;
 import io.tidewater.scan.split.Estimates;
@@ -96,7 +97,8 @@ final class IndexChoice {
         IndexDemand demand = caches.indexDemand();
         for (IndexLookup lookup : lookups) {
             try {
-                Optional<Split> narrowed = lookup.run(caches.indexReader(), view);
+                Optional<Split> narrowed = Work.ifAffordable(
+                        () -> lookup.run(caches.indexReader(), view).orElse(null));
                 if (narrowed.isPresent()) {
                     demand.insist(IndexRequest.use(table.id(), lookup.column().id()));
                     if (!lookup.isCovering() && rows > WORTH_AN_INDEX) {

@@ -2,6 +2,7 @@ package io.tidewater.scan.run;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.base.Work;
 import io.tidewater.scan.index.IndexReader;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
@@ -11,6 +12,7 @@ import io.tidewater.scan.view.TableView;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyOrder;
+import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexRun;
@@ -154,13 +156,16 @@ final class IndexLookup {
         List<Integer> key = split.table().schema().keyColumnIds();
         RowBlock rows = new RowBlock(entries.columns().subList(0, held.size()));
         RowBlock byKey = rows.take(KeyOrder.sort(new KeyEncoding(held, key).keys(rows)));
-        return Split.Slice.whole(
-                new Part.Gathered(new ParquetWriter(held, key).append(byKey).finish()));
+        EncodedFile file = new ParquetWriter(held, key).append(byKey).finish();
+        // It is decoded again as it is read.
+        Work.charge(file.bytes().length + byKey.retainedBytes());
+        return Split.Slice.whole(new Part.Gathered(file));
     }
 
     private void addPointers(RowBlock entries, Map<Long, RoaringBitmap> byFile) {
         long[] files = files(entries);
         long[] rows = rows(entries);
+        Work.charge((long) Integer.BYTES * files.length);
         for (int i = 0; i < files.length; i++) {
             byFile.computeIfAbsent(files[i], _ -> new RoaringBitmap()).add((int) rows[i]);
         }

@@ -1,6 +1,7 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
@@ -30,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -166,16 +168,17 @@ public final class TableRows {
         if (older.isEmpty()) {
             return;
         }
+        LongConsumer charge = Work.charger();
         int threads = large ? Math.clamp(sought.size() / KEYS_PER_THREAD, 1, MAX_THREADS) : 1;
         reading.storage()
                 .environment()
                 .inParallel(
                         Lists.partition(List.copyOf(sought), Math.ceilDiv(sought.size() + 1, threads)),
-                        share -> reading.run(() -> search(older, share)))
+                        share -> reading.run(() -> search(older, share, charge)))
                 .forEach(blocks -> blocks.forEach(reader));
     }
 
-    private List<RowBlock> search(List<Group> groups, List<Value> keys) {
+    private List<RowBlock> search(List<Group> groups, List<Value> keys, LongConsumer charge) {
         NavigableSet<Value> sought = new TreeSet<>(ValueOrder.of(key.type()));
         sought.addAll(keys);
         List<RowBlock> found = new ArrayList<>();
@@ -189,6 +192,7 @@ public final class TableRows {
                     forEach(block.column(split.columns().indexOf(key)), sought::remove);
                     // A row of a large dictionary would keep all of it alive.
                     found.add(block.take(IntStream.range(0, block.size()).toArray()));
+                    charge.accept(found.getLast().retainedBytes());
                 });
         return found;
     }

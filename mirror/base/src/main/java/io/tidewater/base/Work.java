@@ -1,0 +1,194 @@
+package io.tidewater.base;
+
+import com.google.common.math.LongMath;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's work for a statement or a shape. Code at any depth says what it is about to allocate and how long it has
+ * computed, and is ended there if the {@link HeapBudget} has no room or the work is no longer wanted. Outside {@link #run}
+ * nothing is counted.
+ *
+ * <p>Charges form a stack: they last until the work ends, unless something around them goes {@linkplain #backTo back}.
+ */
+public final class Work {
+    /** So much is never refused, so that small statements do not fail because of large ones. */
+    public static final long FREE_BYTES = 64 << 10;
+
+    /** The budget is shared, so it is asked for no less at a time. */
+    private static final long GRAIN_BYTES = 64 << 10;
+
+    private static final long STEPS_BETWEEN_CHECKS = 1 << 13;
+    private static final ScopedValue<Work> CURRENT = ScopedValue.newInstance();
+
+    /** Carries the reason out to {@link #run}, past code that would take it for the error of a row or a constant. */
+    private static final class Ended extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final RuntimeException reason;
+
+        Ended(RuntimeException reason) {
+            super(reason.getMessage(), reason, false, false);
+            this.reason = reason;
+        }
+    }
+
+    private final Runnable checkWanted;
+    private long held;
+    private long taken;
+    private long steps;
+    private boolean optional;
+
+    private Work(Runnable checkWanted) {
+        this.checkWanted = checkWanted;
+    }
+
+    /**
+     * @param checkWanted what it throws ends the task, and is thrown here
+     * @throws HeapBudget.Exhausted if a charge is refused
+     */
+    public static <T extends @Nullable Object> T run(Runnable checkWanted, Supplier<T> task) {
+        var work = new Work(checkWanted);
+        try {
+            return ScopedValue.where(CURRENT, work).call(task::get);
+        } catch (Ended e) {
+            throw e.reason;
+        } finally {
+            HeapBudget.OF_PROCESS.giveBack(work.taken);
+        }
+    }
+
+    /** Notes computing, in units of about what it takes to look at one character. */
+    public static void step(long units) {
+        if (CURRENT.isBound() && (CURRENT.get().steps += units) >= STEPS_BETWEEN_CHECKS) {
+            check();
+        }
+    }
+
+    /** Ends the work here if it is no longer wanted. */
+    public static void check() {
+        if (CURRENT.isBound()) {
+            Work work = CURRENT.get();
+            work.steps = 0;
+            try {
+                work.checkWanted.run();
+            } catch (RuntimeException e) {
+                throw new Ended(e);
+            }
+        }
+    }
+
+    /** To be called before so much is allocated. It counts as computing too. */
+    public static void charge(long bytes) {
+        if (bytes > 0 && CURRENT.isBound()) {
+            CURRENT.get().add(bytes);
+            step(bytes);
+        }
+    }
+
+    /** Lets other threads charge this one's work, while it only waits for them. */
+    public static LongConsumer charger() {
+        if (!CURRENT.isBound()) {
+            return _ -> {};
+        }
+        Work work = CURRENT.get();
+        return bytes -> {
+            synchronized (work) {
+                work.add(bytes);
+            }
+        };
+    }
+
+    public static long heldBytes() {
+        return CURRENT.isBound() ? CURRENT.get().held : 0;
+    }
+
+    /** Says that what was charged since {@link #heldBytes} gave this is garbage. */
+    public static void backTo(long heldBytes) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().shrinkTo(heldBytes);
+        }
+    }
+
+    public static void release(long bytes) {
+        backTo(heldBytes() - bytes);
+    }
+
+    /** For a task whose charges end with it. */
+    public static <T extends @Nullable Object> T briefly(Supplier<T> task) {
+        long before = heldBytes();
+        try {
+            return task.get();
+        } finally {
+            backTo(before);
+        }
+    }
+
+    public static void runBriefly(Runnable task) {
+        var _ = briefly(() -> {
+            task.run();
+            return true;
+        });
+    }
+
+    /** For a shortcut. Empty if it gives null, or the budget cannot {@linkplain HeapBudget#trySpare spare} what it needs. */
+    public static <T> Optional<T> ifAffordable(Supplier<@Nullable T> shortcut) {
+        if (!CURRENT.isBound()) {
+            return Optional.ofNullable(shortcut.get());
+        }
+        Work work = CURRENT.get();
+        long before = work.held;
+        boolean wasOptional = work.optional;
+        work.optional = true;
+        T result = null;
+        try {
+            result = shortcut.get();
+        } catch (Ended e) {
+            if (!(e.reason instanceof HeapBudget.Exhausted)) {
+                throw e;
+            }
+        } finally {
+            work.optional = wasOptional;
+            if (result == null) {
+                work.shrinkTo(before);
+            }
+        }
+        return Optional.ofNullable(result);
+    }
+
+    /** Makes the charges so far outlast the work, until the returned action is first run. */
+    public static Runnable keep() {
+        if (!CURRENT.isBound()) {
+            return () -> {};
+        }
+        Work work = CURRENT.get();
+        var kept = new AtomicLong(work.taken);
+        work.taken = 0;
+        work.held = 0;
+        return () -> HeapBudget.OF_PROCESS.giveBack(kept.getAndSet(0));
+    }
+
+    private void add(long bytes) {
+        long wanted = LongMath.saturatedAdd(held, bytes);
+        if (wanted - FREE_BYTES > taken) {
+            long more = Math.max(wanted - FREE_BYTES - taken, GRAIN_BYTES);
+            if (!(optional ? HeapBudget.OF_PROCESS.trySpare(more) : HeapBudget.OF_PROCESS.tryTake(more))) {
+                throw new Ended(new HeapBudget.Exhausted());
+            }
+            taken += more;
+        }
+        held = wanted;
+    }
+
+    private void shrinkTo(long bytes) {
+        held = Math.clamp(bytes, 0, held);
+        long spare = taken - Math.max(0, held - FREE_BYTES);
+        if (spare > GRAIN_BYTES) {
+            HeapBudget.OF_PROCESS.giveBack(spare);
+            taken -= spare;
+        }
+    }
+}
