@@ -28,10 +28,10 @@ class BulkChangeTest extends OnEachVersion {
                 .isEqualTo(1);
     }
 
-    /** Stepping over the rows that went before would take five billion steps. */
+    /** Stepping over the rows that went before would take five billion steps, for either half. */
     @Test
-    void manyEqualRowsAreDeleted() {
-        rig.sql("CREATE TABLE hits AS SELECT 1 AS n FROM generate_series(1, 100000)");
+    void manyRowsWithoutAKeyAreDeletedWhetherEqualOrNot() {
+        rig.sql("CREATE TABLE hits AS SELECT greatest(1, g) AS n FROM generate_series(-100000, 100000) g");
         rig.start();
         rig.sql(
                 "DELETE FROM hits; INSERT INTO hits VALUES (1), (1)",

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
-import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.tidewater.capture.ResumeRequest;
@@ -52,7 +51,7 @@ public final class RowIndex {
      * By content, the least id that may still be here, since ids only rise. A search from zero would step over every
      * equal row that was removed before.
      */
-    private final Cache<HashCode, Long> leastIds = CacheBuilder.newBuilder()
+    private final Cache<ByteBuffer, Long> leastIds = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(REMEMBERED_CONTENTS)
             .build();
@@ -165,7 +164,7 @@ public final class RowIndex {
         byte[] first = key(table, row, offset, length, 0);
         byte[] end = first.clone();
         end[CONTENT_BYTES] = Byte.MAX_VALUE;
-        HashCode content = HashCode.fromBytes(Arrays.copyOf(first, CONTENT_BYTES));
+        ByteBuffer content = ByteBuffer.wrap(Arrays.copyOf(first, CONTENT_BYTES));
         ByteBuffer.wrap(first).putLong(CONTENT_BYTES, requireNonNullElse(leastIds.getIfPresent(content), 0L));
         Optional<byte[]> found = map.firstKey(first, end);
         if (found.isEmpty()) {

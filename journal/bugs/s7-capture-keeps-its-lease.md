@@ -1,0 +1,17 @@
+# S7, in capture: a node that could not work kept the lease
+
+**How it showed.** A second capture node never took over from one that had lost the store, or that froze while it resumed.
+
+**Cause.** The lease was renewed for as long as its thread lived. And it ended by `idle_session_timeout`, which does not count inside a transaction.
+
+**Fix.**
+- The lease's connection has `idle_in_transaction_session_timeout` too.
+- `WatchedStore` notes when all reads, or all writes, have failed for 10 s. The node then unlocks the lease, goes on trying, and locks it again once the store answers. A node asks for the lease only after it has read
+  the metalog, so if all have lost the store, nobody takes it. A slow request that succeeds does not count.
+- A resume that fails gives the lease up. A node that stands by reports it if it has lost the store.
+- The renewal no longer ends when it happens to run inside a failed transaction of its holder. That was found by reading, and has no test.
+
+**Tests.** `SecondNodeTest.aNodeThatFreezesInATransactionLosesTheLease` and `aNodeThatAloneCannotWriteToTheStoreGivesWay`; both failed without the fix.
+The outside check `paused-capture-keeps-lease` passed with it. That check holds a resume at the installation's advisory lock, which has since become a table lock, so the first test stands in for it.
+
+**Cost.** When a store that all had lost comes back, the second node may win the lease, which costs one resume.
