@@ -143,9 +143,9 @@ public final class ApplyWorker {
     public NodeReport report() {
         Optional<CommitterDuties> current = leading();
         List<String> causes = new ArrayList<>(Collections2.transform(problems.values(), Problem::text));
-        current.flatMap(leader -> leader.headway().problem()).ifPresent(causes::add);
+        current.map(CommitterDuties::problems).ifPresent(causes::addAll);
         resignation.filter(it -> it.stands(state())).map(Resignation::reason).ifPresent(causes::add);
-        current.flatMap(leader -> leader.committer().trouble()).ifPresent(causes::add);
+        
         return new NodeReport(loaded, current.isPresent(), causes);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.apply;
 
+import io.tidewater.apply.cleanup.Inventory;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Comparators;
 import io.tidewater.apply.changes.ChangeCompactor;
 import io.tidewater.apply.changes.FeedCompactor;
@@ -35,6 +37,7 @@ import java.util.Optional;
 /** One node's time as the committer, and the duties that go with it. */
 final class CommitterDuties {
     private static final Duration POLL = Duration.ofSeconds(1);
+private static final Duration INVENTORY_PAUSE = Duration.ofSeconds(10);
 
     private final Committer committer;
     private final Workbench bench;
@@ -53,7 +56,8 @@ final class CommitterDuties {
     private final OrphanSweeper sweeper;
     private final ShapeSweeper shapes;
     private final CacheSweeper caches;
-    private final Headway headway;
+    private final Inventory inventory;
+private final Headway headway;
     private final Pace compactions;
     private final Duration cleanupPause;
 
@@ -86,6 +90,7 @@ final class CommitterDuties {
         sweeper = new OrphanSweeper(bench, committer, options.tablesRetention());
         shapes = new ShapeSweeper(bench, options.tablesRetention());
         caches = new CacheSweeper(committer, keys, vectors);
+inventory = new Inventory(bench, committer);
         compactions = new Pace(bench.environment(), options.interval());
         cleanupPause = Comparators.min(
                 Duration.ofSeconds(10), options.tablesRetention().dividedBy(4));
@@ -95,7 +100,9 @@ final class CommitterDuties {
         return committer;
     }
 
-    Headway headway() {
+    List<String> problems() { return Streams.concat(committer.trouble().stream(), headway.problem().stream(), inventory.problems().stream()).toList(); }
+
+Headway headway() {
         return headway;
     }
 
@@ -128,6 +135,7 @@ final class CommitterDuties {
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();
             case CLEAN -> clean();
+case CHECK_FILES -> { inventory.step(); yield INVENTORY_PAUSE; }
         };
     }
 

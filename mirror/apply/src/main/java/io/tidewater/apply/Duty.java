@@ -18,7 +18,8 @@ public enum Duty {
     CHECKPOINT("write a checkpoint"),
     /** Takes up requests to pause and resume. */
     OBEY("read requests to pause or resume"),
-    CLEAN("clean up");
+    CLEAN("clean up"),
+CHECK_FILES("check that the store has every file");
 
     private final String purpose;
 

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.objects.Listing;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
@@ -28,11 +29,13 @@ final class Pins {
     private final ObjectStore store;
     private final Environment environment;
     private final String prefix;
+private final Listing keys;
 
     Pins(ObjectStore store, Environment environment, String chain) {
         this.store = store;
         this.environment = environment;
         this.prefix = "pins/" + chain + "/";
+keys = new Listing(environment, store, prefix, ".+/\\d{20}-\\d{20}");
     }
 
     void add(String holder, Range<Long> slots) {
@@ -45,13 +48,12 @@ final class Pins {
     /** It tries each request once, since the store may be stopping too. */
     void removeBefore(String holder, long slot) {
         store.list(prefix + holder + "/", "", PAGE).stream()
-                .map(object -> parse(object.key()))
-                .filter(pin -> pin.slots.lowerEndpoint() < slot)
+                .map(ObjectInfo::key).filter(keys::isOwn).map(this::parse).filter(pin -> pin.slots.lowerEndpoint() < slot)
                 .forEach(pin -> store.delete(pin.key));
     }
 
     Survey survey() {
-        List<Stored> all = list();
+        List<Stored> all = keys.all().stream().map(this::parse).toList();
         Map<String, Long> latestStart = new HashMap<>();
         all.forEach(pin -> latestStart.merge(pin.holder, pin.slots.lowerEndpoint(), Math::max));
         List<Range<Long>> spared = new ArrayList<>();
@@ -66,16 +68,7 @@ final class Pins {
         return new Survey(ImmutableRangeSet.unionOf(spared), outdated);
     }
 
-    private List<Stored> list() {
-        List<Stored> all = new ArrayList<>();
-        List<ObjectInfo> page;
-        do {
-            String after = all.isEmpty() ? "" : all.getLast().key;
-            page = Retries.call(environment, () -> store.list(prefix, after, PAGE));
-            page.forEach(object -> all.add(parse(object.key())));
-        } while (page.size() == PAGE);
-        return all;
-    }
+    
 
     private Stored parse(String key) {
         int slash = key.lastIndexOf('/');

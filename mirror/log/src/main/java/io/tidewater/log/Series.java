@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.objects.Listing;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
@@ -20,11 +21,13 @@ public final class Series {
     private final ObjectStore store;
     private final Environment environment;
     private final String prefix;
+private final Listing keys;
 
     public Series(ObjectStore store, Environment environment, String prefix) {
         this.store = store;
         this.environment = environment;
         this.prefix = prefix;
+keys = new Listing(environment, store, prefix, "\\d{19}");
     }
 
     /** The newest as of some moment after this call began, unless that is the known one. Then it takes one GET. */
@@ -32,9 +35,7 @@ public final class Series {
         if (get(known + 1).isEmpty()) {
             return Optional.empty();
         }
-        String key = Retries.call(environment, () -> store.list(prefix, "", 1))
-                .getFirst()
-                .key();
+        String key = keys.after("", 1).getFirst();
         long number = Long.MAX_VALUE - Long.parseLong(key.substring(prefix.length()));
         return Optional.of(new Item(key, number, existing(number)));
     }

@@ -3,8 +3,15 @@ package io.tidewater.objects;
 import org.jspecify.annotations.Nullable;
 
 /** The store gave no answer, or refused. Unless it is {@link #permanent}, the same request may succeed later. */
-public final class StoreException extends RuntimeException {
-    private final boolean permanent;
+public sealed class StoreException extends RuntimeException {
+    /** A range was asked for that the object does not reach, so the object has been cut short. */
+public static final class PastTheEnd extends StoreException {
+public PastTheEnd(String key, long offset, int length) {
+super("%s has no %d bytes at %d.".formatted(key, length, offset), null, true);
+}
+}
+
+private final boolean permanent;
 
     public StoreException(String message) {
         this(message, null, false);

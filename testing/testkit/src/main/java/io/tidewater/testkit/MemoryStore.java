@@ -28,7 +28,7 @@ public final class MemoryStore implements ObjectStore {
     public Optional<byte[]> get(String key, long offset, int length) {
         return get(key).map(bytes -> {
             if (length <= 0 || offset + length > bytes.length) {
-                throw new StoreException("%s has no %d bytes at %d.".formatted(key, length, offset), null, true);
+                throw new StoreException.PastTheEnd(key, offset, length);
             }
             return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
         });

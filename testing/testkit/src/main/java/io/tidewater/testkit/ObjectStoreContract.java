@@ -73,8 +73,8 @@ public abstract class ObjectStoreContract {
     @Test
     public void aRangePastTheEndIsAnErrorAndNotAShortRead() {
         put("a", new byte[10]);
-        assertThatThrownBy(() -> store().get(root + "a", 5, 6)).isInstanceOf(StoreException.class);
-        assertThatThrownBy(() -> store().get(root + "a", 10, 1)).isInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> store().get(root + "a", 5, 6)).isInstanceOf(StoreException.PastTheEnd.class);
+        assertThatThrownBy(() -> store().get(root + "a", 10, 1)).isInstanceOf(StoreException.PastTheEnd.class);
     }
 
     @Test

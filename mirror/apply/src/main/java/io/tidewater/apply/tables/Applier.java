@@ -1,5 +1,9 @@
 package io.tidewater.apply.tables;
 
+import io.tidewater.table.codec.CorruptDataException;
+import java.util.stream.IntStream;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.metalog.SchemaChange;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -117,6 +121,19 @@ public final class Applier {
                         Lists.newArrayList(Iterables.limit(state.pending().values(), 64)),
                         Span::rows)
                 .getFirst();
+try {
+return applyRound(state, spans);
+} catch (MissingFileException | CorruptDataException e) {
+// A table that has lost a file is copied again, and a round that drops it need not read it.
+List<Span> all = List.copyOf(state.pending().values());
+int end = IntStream.range(spans.size(), all.size())
+.filter(i -> all.get(i).schemaChanges().stream().anyMatch(SchemaChange.Drop.class::isInstance))
+.max().orElseThrow(() -> e);
+return applyRound(state, all.subList(0, end + 1));
+}
+}
+
+private boolean applyRound(MirrorState state, List<Span> spans) {
         List<TableEdit> edits =
                 bench.compute(Schemas.after(state, spans).stretches(spans), stretch -> apply(state, stretch));
         // While apply was paused, however briefly, these spans may have been merged into others.

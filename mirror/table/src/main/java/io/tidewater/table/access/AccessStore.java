@@ -1,5 +1,6 @@
 package io.tidewater.table.access;
 
+import io.tidewater.objects.Listing;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.UserError;
@@ -19,7 +20,7 @@ import java.util.function.UnaryOperator;
 public final class AccessStore {
     private static final String PREFIX = "access/";
     private static final int FORMAT = 2;
-    private static final int PAGE = 1000;
+    
 
     /** @param id lets a writer whose reply was lost recognize its own revision */
     record Revision(int format, long number, UUID id, AccessList list) {}
@@ -68,13 +69,9 @@ public final class AccessStore {
         if (next.isEmpty()) {
             return known;
         }
-        String last = key(next.get().number());
-        List<ObjectInfo> later;
-        do {
-            later = store.list(PREFIX, last, PAGE);
-            last = later.isEmpty() ? last : later.getLast().key();
-        } while (later.size() == PAGE);
-        return adopt(read(last).orElseThrow());
+        String first = key(next.get().number());
+List<String> later = new Listing(environment, store, PREFIX, "\\d{12}").after(first, Integer.MAX_VALUE);
+return adopt(read(later.isEmpty() ? first : later.getLast()).orElseThrow());
     }
 
     private synchronized Revision adopt(Revision found) {

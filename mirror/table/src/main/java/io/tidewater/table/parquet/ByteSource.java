@@ -40,9 +40,7 @@ public interface ByteSource {
 
     /** One ranged request for each read. Throws {@link MissingFileException} once cleanup has deleted the object. */
     static ByteSource of(Environment environment, ObjectStore store, DataFile file) {
-        return (offset, length) -> Retries.call(
-                        environment, () -> store.get(file.object(), file.offset() + offset, length))
-                .orElseThrow(() -> new MissingFileException(file.object()));
+        return (offset, length) -> StoredRange.read(environment, file.object(), () -> store.get(file.object(), file.offset() + offset, length));
     }
 
     /** Reads the chunks now, those that lie close together at once, and serves them from memory. */

@@ -1,5 +1,6 @@
 package io.tidewater.table.state;
 
+import io.tidewater.table.parquet.StoredRange;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
@@ -11,8 +12,7 @@ import io.tidewater.table.parquet.MissingFileException;
 public record Extent(String object, long offset, int length) {
     /** Throws {@link MissingFileException} once cleanup has deleted the object. */
     public byte[] read(Environment environment, ObjectStore store) {
-        return Retries.call(environment, () -> store.get(object, offset, length))
-                .orElseThrow(() -> new MissingFileException(object));
+        return StoredRange.read(environment, object, () -> store.get(object, offset, length));
     }
 
     public void writeTo(ByteOutput out) {

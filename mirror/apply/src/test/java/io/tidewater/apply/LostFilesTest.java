@@ -1,0 +1,95 @@
+package io.tidewater.apply;
+
+import io.tidewater.table.state.LostTables;
+import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import io.tidewater.apply.work.Limits;
+import java.util.List;
+import io.tidewater.table.parquet.MissingFileException;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidewater.base.Position;
+import io.tidewater.table.metalog.SchemaChange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class LostFilesTest {
+    /** A round takes one span. */
+    private static final Limits LIMITS = new Limits(1, 1 << 20, 1, 100_000, 10_000, 3, 64 << 20, 100, 16, 512);
+
+    private final Orders orders = new Orders(1, Orders.Keying.TEXT, 6, 1);
+    private final TestMirror mirror = new TestMirror(LIMITS, Duration.ofDays(1));
+    private final LostTables lostTables = new LostTables(mirror.clock, mirror.objects);
+
+    @BeforeEach
+    void fill() {
+        mirror.batches.define(List.of(orders.table));
+        trade();
+        mirror.round();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileIsReportedAcrossRestartsUntilItIsBack(boolean cutShort) {
+        IntStream.range(0, 1500).forEach(i -> mirror.objects.create("tables/" + i + "/", new byte[0]));
+        String object = firstFile();
+        byte[] bytes = mirror.objects.get(object).orElseThrow();
+        mirror.objects.delete(object);
+        if (cutShort) {
+            mirror.objects.create(object, new byte[1]);
+        }
+        mirror.worker.step(Duty.CHECK_FILES);
+        mirror.worker.step(Duty.CHECK_FILES);
+        mirror.restart();
+
+        assertThat(check()).singleElement().asString().contains(object, orders.table.name());
+        assertThat(lostTables.ids()).containsExactly(1);
+
+        mirror.objects.delete(object);
+        mirror.objects.create(object, bytes);
+        assertThat(check()).isEmpty();
+        assertThat(lostTables.ids()).isEmpty();
+    }
+
+    @Test
+    void applyGoesOnOnceTheTableHasBeenReplaced() {
+        mirror.objects.delete(firstFile());
+        mirror.restart();
+        mirror.duties.retainAll(List.of(Duty.COMPACT_CHANGES));
+        trade();
+        mirror.round();
+        assertThatThrownBy(() -> mirror.worker.step(Duty.APPLY)).isInstanceOf(MissingFileException.class);
+
+        Position next = new Position(mirror.batches.last().through().value() + 1);
+        mirror.batches.publish(List.of(new SchemaChange.Drop(next, 1)), List.of());
+        mirror.round();
+        mirror.worker.step(Duty.APPLY);
+
+        assertThat(mirror.state().applied().position()).isEqualTo(next);
+        assertThat(check()).isEmpty();
+    }
+
+    @Test
+    void aFencedCommitterTakesNothingForLost() {
+        String object = firstFile();
+        mirror.takeOver();
+        mirror.objects.delete(object);
+
+        assertThat(check()).isEmpty();
+        assertThat(lostTables.ids()).isEmpty();
+    }
+
+    private List<String> check() {
+        mirror.worker.step(Duty.CHECK_FILES);
+        return mirror.worker.report().problems();
+    }
+
+    private String firstFile() {
+        return mirror.state().table(1).files().firstEntry().getValue().file().object();
+    }
+
+    private void trade() {
+        mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 1000, 200, 300, 100)));
+    }
+}
