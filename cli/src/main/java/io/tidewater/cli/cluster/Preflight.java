@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import io.tidewater.objects.Listing;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Role;
@@ -32,7 +33,7 @@ public final class Preflight {
     static void check(ClusterConfig config) {
         if (config.nodes(Role.STORE).isEmpty()) {
             try (S3ObjectStore store = S3ObjectStore.open(config)) {
-                if (!Retries.call(Environment.SYSTEM, () -> store.list("metalog/", "", 1))
+                if (!new Listing(Environment.SYSTEM, store, "metalog/", "\\d+").after("", 1)
                         .isEmpty()) {
                     throw new UserError("%s already holds a mirror. Use its cluster's folder, or another prefix."
                             .formatted(config.get(Settings.STORE_URL)));

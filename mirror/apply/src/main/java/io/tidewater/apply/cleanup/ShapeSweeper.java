@@ -1,5 +1,6 @@
 package io.tidewater.apply.cleanup;
 
+import io.tidewater.objects.Listing;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.state.StoredShapes;
@@ -9,7 +10,7 @@ import java.util.Set;
 
 /** Deletes the checkpoints of maintained queries that have outlived the files which they name. */
 public final class ShapeSweeper {
-    private static final int PAGE = 1000;
+    
 
     private final Workbench bench;
     private final Pace looks;
@@ -23,7 +24,7 @@ public final class ShapeSweeper {
     /** What is still there a whole retention after it was seen is old, whatever the clock of its writer said. */
     public void step() {
         if (looks.tick()) {
-            List<String> keys = bench.list(StoredShapes.PREFIX, "", PAGE);
+            List<String> keys = new Listing(bench.environment(), bench.store(), StoredShapes.PREFIX, ".+").all();
             bench.delete(keys.stream().filter(seen::contains).toList());
             seen = Set.copyOf(keys);
         }

@@ -1,5 +1,6 @@
 package io.tidewater.apply.cleanup;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
@@ -19,12 +20,12 @@ class ShapeSweeperTest {
         var bench = new Workbench(environment, store, Limits.forHeap(1 << 30, 1));
         var sweeper = new ShapeSweeper(bench, RETENTION);
         bench.create("access/1", new byte[1]);
-        bench.create("shapes/a/1-whole", new byte[1]);
+        IntStream.range(0, 1500).forEach(i -> bench.create("shapes/a/%d-whole".formatted(i), new byte[1]));
 
         sweeper.step();
         sweeper.step();
         bench.create("shapes/b/2-part", new byte[1]);
-        assertThat(bench.list("", "", 10)).hasSize(3);
+        assertThat(store.keys()).hasSize(1502);
 
         environment.sleep(RETENTION);
         sweeper.step();
