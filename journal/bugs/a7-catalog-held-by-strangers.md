@@ -10,3 +10,5 @@ An unread download is dropped after 10 minutes, or after 10 s while others wait 
 **Tests.** Three cases of `CrowdsTest`, which time out with a pool of 32 threads that never hangs up.
 
 **Costs.** An engine that leaves a file open and unread for that long gets a broken connection.
+
+The outside checks `catalog-held-by-strangers` and `catalog-held-by-slow-readers` hold.

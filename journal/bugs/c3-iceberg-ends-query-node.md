@@ -10,3 +10,5 @@ A file that is too large for that is refused with `FileIsTooLarge`. The catalog'
 **Tests.** `CrowdsTest.connectionsKeepNoLargeBuffersAfterADownload` and `rewritesKeepToTheirShareOfTheHeap`. They fail with writes of 8 MB, and with rewrites that take no allowance.
 
 **Costs.** Under a 1 GB heap, large files are rewritten one or two at a time, so the first load of such a table is slower. These shares are the catalog's own, apart from the budget for SQL.
+
+The outside checks `iceberg-scans-kill-query-node` and `catalog-rewrite-kills-query-node` hold.

@@ -5,3 +5,5 @@
 **Fix.** In a feed, the table's column gets a trailing underscore, so the feed's four columns always have their documented names. The table itself is unchanged.
 
 **Test.** `ServedTablesTest.aColumnNamedLikeTheFeedsOwnGivesWayThere`, which fails without the fix.
+
+The outside check `iceberg-feed-with-reserved-column` holds.

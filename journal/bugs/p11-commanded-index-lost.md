@@ -10,3 +10,5 @@ An index on a retyped column is replaced under a new id, so that a build in prog
 **Test.** `IndexingTest.aCommandedIndexOutlastsNewCopiesAndNewTypesButNotItsTable`, which failed without the change to `Applier`.
 
 **Costs.** None. A table that leaves the mirror and returns in a later round has no index, as the manual says.
+
+The outside check `commanded-index-lost-by-new-copy` holds.

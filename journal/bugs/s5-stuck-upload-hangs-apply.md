@@ -15,3 +15,5 @@
 
 **Costs.** Up to 15 s pass before a stuck upload is sent again. The limit is that long because a blocked write resumes only once a third of the socket's buffer is free.
 One upload that takes over 30 s, with nothing else moving, is reported as a stall until it ends.
+
+The outside check `stuck-upload-hangs-apply` holds.

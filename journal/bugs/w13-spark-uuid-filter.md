@@ -7,3 +7,5 @@
 **Tests.** Two cases of `ServedTablesTest`, which fail when the bounds are kept.
 
 **Costs.** Files by earlier releases that have a `uuid` column pass through the query node until they are compacted. Each file with such a column costs one more request, for its footer.
+
+The outside check `spark-uuid-filter-finds-nothing` holds.

@@ -7,3 +7,5 @@
 **Test.** `ServedTablesTest.aTableInConstantUseStillExpires`, which fails without that check.
 
 **Costs.** A scan that outlasts `tables.retention` fails, even if its files still exist.
+
+The outside check `spark-reads-expired-version` holds.

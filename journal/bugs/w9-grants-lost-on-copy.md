@@ -12,3 +12,5 @@ A name alone never counts. An oid alone counts only when the server has run as a
 
 **Costs.** A table loses its grants by name if it is renamed while it is out of the mirror, or while the slot is lost on a server that has restarted or ever recovered.
 So does every table of a database that was loaded from a dump, which has new oids. The stored catalog has a new field, `absentees`. Grants that 0.3.0 lost cannot be recovered.
+
+The outside check `grants-lost-on-copy` holds.

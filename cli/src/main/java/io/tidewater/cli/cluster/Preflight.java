@@ -1,11 +1,11 @@
 package io.tidewater.cli.cluster;
 
-import io.tidewater.objects.Listing;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.Listing;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
@@ -33,7 +33,8 @@ public final class Preflight {
     static void check(ClusterConfig config) {
         if (config.nodes(Role.STORE).isEmpty()) {
             try (S3ObjectStore store = S3ObjectStore.open(config)) {
-                if (!new Listing(Environment.SYSTEM, store, "metalog/", "\\d+").after("", 1)
+                if (!new Listing(Environment.SYSTEM, store, "metalog/", "\\d+")
+                        .after("", 1)
                         .isEmpty()) {
                     throw new UserError("%s already holds a mirror. Use its cluster's folder, or another prefix."
                             .formatted(config.get(Settings.STORE_URL)));

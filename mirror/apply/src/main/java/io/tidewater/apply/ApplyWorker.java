@@ -145,7 +145,7 @@ public final class ApplyWorker {
         List<String> causes = new ArrayList<>(Collections2.transform(problems.values(), Problem::text));
         current.map(CommitterDuties::problems).ifPresent(causes::addAll);
         resignation.filter(it -> it.stands(state())).map(Resignation::reason).ifPresent(causes::add);
-        
+
         return new NodeReport(loaded, current.isPresent(), causes);
     }
 

@@ -1,14 +1,14 @@
 package io.tidewater.apply;
 
-import io.tidewater.apply.cleanup.Inventory;
-import com.google.common.collect.Streams;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import io.tidewater.apply.changes.ChangeCompactor;
 import io.tidewater.apply.changes.FeedCompactor;
 import io.tidewater.apply.changes.FeedPager;
 import io.tidewater.apply.changes.SegmentMerger;
 import io.tidewater.apply.cleanup.CacheSweeper;
 import io.tidewater.apply.cleanup.Cleaner;
+import io.tidewater.apply.cleanup.Inventory;
 import io.tidewater.apply.cleanup.OrphanSweeper;
 import io.tidewater.apply.cleanup.ShapeSweeper;
 import io.tidewater.apply.commit.Checkpointer;
@@ -37,7 +37,7 @@ import java.util.Optional;
 /** One node's time as the committer, and the duties that go with it. */
 final class CommitterDuties {
     private static final Duration POLL = Duration.ofSeconds(1);
-private static final Duration INVENTORY_PAUSE = Duration.ofSeconds(10);
+    private static final Duration INVENTORY_PAUSE = Duration.ofSeconds(10);
 
     private final Committer committer;
     private final Workbench bench;
@@ -57,7 +57,7 @@ private static final Duration INVENTORY_PAUSE = Duration.ofSeconds(10);
     private final ShapeSweeper shapes;
     private final CacheSweeper caches;
     private final Inventory inventory;
-private final Headway headway;
+    private final Headway headway;
     private final Pace compactions;
     private final Duration cleanupPause;
 
@@ -90,7 +90,7 @@ private final Headway headway;
         sweeper = new OrphanSweeper(bench, committer, options.tablesRetention());
         shapes = new ShapeSweeper(bench, options.tablesRetention());
         caches = new CacheSweeper(committer, keys, vectors);
-inventory = new Inventory(bench, committer);
+        inventory = new Inventory(bench, committer);
         compactions = new Pace(bench.environment(), options.interval());
         cleanupPause = Comparators.min(
                 Duration.ofSeconds(10), options.tablesRetention().dividedBy(4));
@@ -100,9 +100,12 @@ inventory = new Inventory(bench, committer);
         return committer;
     }
 
-    List<String> problems() { return Streams.concat(committer.trouble().stream(), headway.problem().stream(), inventory.problems().stream()).toList(); }
+    List<String> problems() {
+        return Streams.concat(committer.trouble().stream(), headway.problem().stream(), inventory.problems().stream())
+                .toList();
+    }
 
-Headway headway() {
+    Headway headway() {
         return headway;
     }
 
@@ -135,7 +138,10 @@ Headway headway() {
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();
             case CLEAN -> clean();
-case CHECK_FILES -> { inventory.step(); yield INVENTORY_PAUSE; }
+            case CHECK_FILES -> {
+                inventory.step();
+                yield INVENTORY_PAUSE;
+            }
         };
     }
 

@@ -19,7 +19,7 @@ public enum Duty {
     /** Takes up requests to pause and resume. */
     OBEY("read requests to pause or resume"),
     CLEAN("clean up"),
-CHECK_FILES("check that the store has every file");
+    CHECK_FILES("check that the store has every file");
 
     private final String purpose;
 

@@ -131,21 +131,25 @@ class IndexingTest {
     }
 
     @Test
-void aRunThatWasCutShortIsBuiltAgainWhenItsMergeIsDue() {
-TestMirror mirror = mirrorWith(0);
-mirror.duties.removeAll(List.of(Duty.COMPACT_TABLES, Duty.CHECK_FILES));
-IndexRun run = ask(mirror, IndexRequest.create(1, VALUE, List.of())).getFirst().runs().firstEntry().getValue();
-String object = run.parts().getFirst().object();
-mirror.objects.delete(object);
-mirror.objects.create(object, new byte[10]);
+    void aRunThatWasCutShortIsBuiltAgainWhenItsMergeIsDue() {
+        TestMirror mirror = mirrorWith(0);
+        mirror.duties.removeAll(List.of(Duty.COMPACT_TABLES, Duty.CHECK_FILES));
+        IndexRun run = ask(mirror, IndexRequest.create(1, VALUE, List.of()))
+                .getFirst()
+                .runs()
+                .firstEntry()
+                .getValue();
+        String object = run.parts().getFirst().object();
+        mirror.objects.delete(object);
+        mirror.objects.create(object, new byte[10]);
 
-IntStream.range(0, 30).forEach(_ -> trade(mirror));
+        IntStream.range(0, 30).forEach(_ -> trade(mirror));
 
-assertThat(indexes(mirror).getFirst().runs().values()).doesNotContain(run);
-assertThat(throughIndex(mirror)).isEqualTo(orders.expected());
-}
+        assertThat(indexes(mirror).getFirst().runs().values()).doesNotContain(run);
+        assertThat(throughIndex(mirror)).isEqualTo(orders.expected());
+    }
 
-@Test
+    @Test
     void aCommandedIndexOutlastsNewCopiesAndNewTypesButNotItsTable() {
         TestMirror mirror = mirrorWith(10);
         ask(mirror, IndexRequest.create(1, LINE, List.of(VALUE)));

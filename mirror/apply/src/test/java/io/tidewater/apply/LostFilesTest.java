@@ -1,19 +1,21 @@
 package io.tidewater.apply;
 
-import io.tidewater.table.state.LostTables;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.tidewater.apply.work.Limits;
-import java.util.List;
-import io.tidewater.table.parquet.MissingFileException;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidewater.base.Position;
-import io.tidewater.table.metalog.SchemaChange;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.apply.work.Limits;
+import io.tidewater.base.Position;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.LostTables;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class LostFilesTest {
     /** A round takes one span. */
     private static final Limits LIMITS = new Limits(1, 1 << 20, 1, 100_000, 10_000, 3, 64 << 20, 100, 16, 512);

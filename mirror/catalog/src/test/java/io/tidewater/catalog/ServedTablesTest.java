@@ -1,8 +1,5 @@
 package io.tidewater.catalog;
 
-import io.tidewater.testkit.KnownBug;
-import io.tidewater.table.state.Change;
-import io.tidewater.table.state.TargetFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +11,9 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.TargetFile;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,19 +78,30 @@ class ServedTablesTest {
     }
 
     @Test
-@KnownBug(value = "Iceberg's row ids start at zero in every version, so they do not follow a row", failsWith = "the first id of the new rows")
-void aRowIdIsNeverGivenToAnotherRow() throws Exception {
-try (TestCatalog catalog = serving(file())) {
-long used = catalog.load("t").metadata().get("next-row-id").asLong();
-TargetFile old = catalog.state().table(1).file(1);
-catalog.commit(0, List.of(new Change.FileRemoved(1, 1), new Change.FileAdded(1, new TargetFile(2, old.file(), old.deletes(), old.lineage()))));
-clock.sleep(catalog.context.get(Settings.TABLES_RETENTION).dividedBy(2));
+    @KnownBug(
+            value = "Iceberg's row ids start at zero in every version, so they do not follow a row",
+            failsWith = "the first id of the new rows")
+    void aRowIdIsNeverGivenToAnotherRow() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            long used = catalog.load("t").metadata().get("next-row-id").asLong();
+            TargetFile old = catalog.state().table(1).file(1);
+            catalog.commit(
+                    0,
+                    List.of(
+                            new Change.FileRemoved(1, 1),
+                            new Change.FileAdded(1, new TargetFile(2, old.file(), old.deletes(), old.lineage()))));
+            clock.sleep(catalog.context.get(Settings.TABLES_RETENTION).dividedBy(2));
 
-assertThat(catalog.load("t").metadata().at("/snapshots/0/first-row-id").asLong()).as("the first id of the new rows").isGreaterThanOrEqualTo(used);
-}
-}
+            assertThat(catalog.load("t")
+                            .metadata()
+                            .at("/snapshots/0/first-row-id")
+                            .asLong())
+                    .as("the first id of the new rows")
+                    .isGreaterThanOrEqualTo(used);
+        }
+    }
 
-private Content served(TestCatalog catalog) throws IOException {
+    private Content served(TestCatalog catalog) throws IOException {
         return new TableDerivation(
                         clock, catalog.store, new Rewrites(1 << 30), catalog.state(), new Relation(1, false), false)
                 .derive(new UUID(1, 1), "s3://bucket/t")

@@ -1,15 +1,15 @@
 package io.tidewater.log;
 
-import io.tidewater.objects.Listing;
-import java.nio.ByteBuffer;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.CreateResult;
+import io.tidewater.objects.Listing;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +33,7 @@ public final class Chain {
     private final UUID mirror;
     private final Floor floor;
     private final Pins pins;
-private final Listing slots;
+    private final Listing slots;
 
     public Chain(ObjectStore store, Environment environment, String name, UUID mirror) {
         this.store = store;
@@ -42,7 +42,7 @@ private final Listing slots;
         this.mirror = mirror;
         this.floor = new Floor(store, environment, name);
         this.pins = new Pins(store, environment, name);
-this.slots = new Listing(environment, store, name + "/", "\\d{20}");
+        this.slots = new Listing(environment, store, name + "/", "\\d{20}");
     }
 
     /** One GET, which counts only after {@link #checkRetained}. */
@@ -181,7 +181,7 @@ this.slots = new Listing(environment, store, name + "/", "\\d{20}");
 
     /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
     boolean create(Entry entry) {
-requireNoHoleBefore(entry);
+        requireNoHoleBefore(entry);
         byte[] bytes = entry.encode();
         boolean ours = switch (Retries.call(
                 environment,
@@ -199,26 +199,39 @@ requireNoHoleBefore(entry);
     }
 
     /**
-* A bucket that is restored loses the end of the chain, and whatever was written after that hole could never be read.
-* Two entries are looked for, since the last may have landed just after the restore.
-*/
-private void requireNoHoleBefore(Entry entry) {
-long last = entry.slot().value() - 1;
-List<Long> recent = LongStream.of(last, last - 1).filter(slot -> slot > 0).boxed().toList();
-List<Optional<UUID>> ids = environment.inParallel(recent, this::idAt);
-for (int i = 0; i < recent.size(); i++) {
-long slot = recent.get(i);
-if (ids.get(i).filter(id -> slot != last || id.equals(entry.predecessor())).isEmpty() && slot >= floor().value()) {
-throw new StoreException("The bucket has gone back: it has lost %s. Stop every node, restore the bucket again, and then start them.".formatted(key(slot)), null, true);
-}
-}
-}
+     * A bucket that is restored loses the end of the chain, and whatever was written after that hole could never be read.
+     * Two entries are looked for, since the last may have landed just after the restore.
+     */
+    private void requireNoHoleBefore(Entry entry) {
+        long last = entry.slot().value() - 1;
+        List<Long> recent =
+                LongStream.of(last, last - 1).filter(slot -> slot > 0).boxed().toList();
+        List<Optional<UUID>> ids = environment.inParallel(recent, this::idAt);
+        for (int i = 0; i < recent.size(); i++) {
+            long slot = recent.get(i);
+            if (ids.get(i)
+                            .filter(id -> slot != last || id.equals(entry.predecessor()))
+                            .isEmpty()
+                    && slot >= floor().value()) {
+                throw new StoreException(
+                        "The bucket has gone back: it has lost %s. Stop every node, restore the bucket again, and then start them."
+                                .formatted(key(slot)),
+                        null,
+                        true);
+            }
+        }
+    }
 
-private Optional<UUID> idAt(long slot) {
-return Retries.call(environment, () -> environment.hedged(ChainWriter.PATIENCE.dividedBy(2), () -> store.get(key(slot), Entry.ID_OFFSET, Entry.ID_BYTES))).map(bytes -> Entry.uuid(ByteBuffer.wrap(bytes)));
-}
+    private Optional<UUID> idAt(long slot) {
+        return Retries.call(
+                        environment,
+                        () -> environment.hedged(
+                                ChainWriter.PATIENCE.dividedBy(2),
+                                () -> store.get(key(slot), Entry.ID_OFFSET, Entry.ID_BYTES)))
+                .map(bytes -> Entry.uuid(ByteBuffer.wrap(bytes)));
+    }
 
-String name() {
+    String name() {
         return name;
     }
 
@@ -255,7 +268,8 @@ String name() {
     }
 
     private List<Long> slotsAfter(long slot) {
-        return slots.after(key(slot), PAGE).stream().map(key -> Long.parseLong(key.substring(name.length() + 1)))
+        return slots.after(key(slot), PAGE).stream()
+                .map(key -> Long.parseLong(key.substring(name.length() + 1)))
                 .toList();
     }
 

@@ -27,8 +27,8 @@ public record Entry(LogSlot slot, UUID id, UUID predecessor, Epoch epoch, UUID m
 
     private static final int MAGIC = 0x54574C47; // "TWLG"
     private static final int HEADER_BYTES = 72;
-static final int ID_OFFSET = 24;
-static final int ID_BYTES = 16;
+    static final int ID_OFFSET = 24;
+    static final int ID_BYTES = 16;
 
     public Entry(LogSlot slot, UUID id, UUID predecessor, Epoch epoch, UUID mirror, byte[] payload) {
         this(slot, id, predecessor, epoch, mirror, payload, FORMAT_VERSION);

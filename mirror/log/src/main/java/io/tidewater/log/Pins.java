@@ -1,11 +1,11 @@
 package io.tidewater.log;
 
-import io.tidewater.objects.Listing;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.tidewater.base.Environment;
+import io.tidewater.objects.Listing;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
@@ -29,13 +29,13 @@ final class Pins {
     private final ObjectStore store;
     private final Environment environment;
     private final String prefix;
-private final Listing keys;
+    private final Listing keys;
 
     Pins(ObjectStore store, Environment environment, String chain) {
         this.store = store;
         this.environment = environment;
         this.prefix = "pins/" + chain + "/";
-keys = new Listing(environment, store, prefix, ".+/\\d{20}-\\d{20}");
+        keys = new Listing(environment, store, prefix, ".+/\\d{20}-\\d{20}");
     }
 
     void add(String holder, Range<Long> slots) {
@@ -48,7 +48,10 @@ keys = new Listing(environment, store, prefix, ".+/\\d{20}-\\d{20}");
     /** It tries each request once, since the store may be stopping too. */
     void removeBefore(String holder, long slot) {
         store.list(prefix + holder + "/", "", PAGE).stream()
-                .map(ObjectInfo::key).filter(keys::isOwn).map(this::parse).filter(pin -> pin.slots.lowerEndpoint() < slot)
+                .map(ObjectInfo::key)
+                .filter(keys::isOwn)
+                .map(this::parse)
+                .filter(pin -> pin.slots.lowerEndpoint() < slot)
                 .forEach(pin -> store.delete(pin.key));
     }
 
@@ -67,8 +70,6 @@ keys = new Listing(environment, store, prefix, ".+/\\d{20}-\\d{20}");
         }
         return new Survey(ImmutableRangeSet.unionOf(spared), outdated);
     }
-
-    
 
     private Stored parse(String key) {
         int slash = key.lastIndexOf('/');

@@ -1,8 +1,8 @@
 package io.tidewater.log;
 
-import io.tidewater.objects.Listing;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.CreateResult;
+import io.tidewater.objects.Listing;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import java.time.Duration;
@@ -21,13 +21,13 @@ public final class Series {
     private final ObjectStore store;
     private final Environment environment;
     private final String prefix;
-private final Listing keys;
+    private final Listing keys;
 
     public Series(ObjectStore store, Environment environment, String prefix) {
         this.store = store;
         this.environment = environment;
         this.prefix = prefix;
-keys = new Listing(environment, store, prefix, "\\d{19}");
+        keys = new Listing(environment, store, prefix, "\\d{19}");
     }
 
     /** The newest as of some moment after this call began, unless that is the known one. Then it takes one GET. */

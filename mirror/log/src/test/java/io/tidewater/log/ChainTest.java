@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import io.tidewater.testkit.FaultyStore.Verb;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,40 +52,41 @@ class ChainTest {
     }
 
     @Test
-void keysOfOtherProgramsArePassedOver() {
-for (String folder : List.of("log/", "floors/log/", "pins/log/", "pins/log/reader/")) {
-List.of("", ".keep", "x_$folder$").forEach(name -> store.create(folder + name, new byte[0]));
-}
-append(takeOver(healthy, 1), 1500);
-Pin pin = troubled.pin(READER);
-pin.moveTo(new LogSlot(2));
-cleanBelow(10);
+    void keysOfOtherProgramsArePassedOver() {
+        for (String folder : List.of("log/", "floors/log/", "pins/log/", "pins/log/reader/")) {
+            List.of("", ".keep", "x_$folder$").forEach(name -> store.create(folder + name, new byte[0]));
+        }
+        append(takeOver(healthy, 1), 1500);
+        Pin pin = troubled.pin(READER);
+        pin.moveTo(new LogSlot(2));
+        cleanBelow(10);
 
-assertThat(troubled.floor().value()).isEqualTo(10);
-assertThat(troubled.head().orElseThrow().slot().value()).isEqualTo(1501);
-assertThat(troubled.peek(new LogSlot(2))).isPresent();
-}
+        assertThat(troubled.floor().value()).isEqualTo(10);
+        assertThat(troubled.head().orElseThrow().slot().value()).isEqualTo(1501);
+        assertThat(troubled.peek(new LogSlot(2))).isPresent();
+    }
 
-/** The second case is a restore that one more entry overtook. */
-@ParameterizedTest
-@ValueSource(ints = {5, 4})
-void nobodyWritesPastTheHoleThatARestoreLeaves(int lost) {
-ChainWriter writer = takeOver(troubled, 1);
-append(writer, 4);
-String key = "log/" + Chain.padded(lost);
-byte[] bytes = store.get(key).orElseThrow();
-store.delete(key);
+    /** The second case is a restore that one more entry overtook. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 4})
+    void nobodyWritesPastTheHoleThatARestoreLeaves(int lost) {
+        ChainWriter writer = takeOver(troubled, 1);
+        append(writer, 4);
+        String key = "log/" + Chain.padded(lost);
+        byte[] bytes = store.get(key).orElseThrow();
+        store.delete(key);
 
-assertThatThrownBy(() -> healthy.takeOver(Optional.of(writer.last()), new Epoch(2), PAYLOAD)).hasMessageContaining("gone back");
-faulty.follow((verb, _) -> {
-assertThat(verb != Verb.CREATE || store.get(key).isPresent()).isTrue();
-writer.trouble().filter(trouble -> trouble.contains("gone back")).ifPresent(_ -> store.create(key, bytes));
-return Fault.NONE;
-});
-assertThat(writer.append(PAYLOAD).slot().value()).isEqualTo(6);
-}
+        assertThatThrownBy(() -> healthy.takeOver(Optional.of(writer.last()), new Epoch(2), PAYLOAD))
+                .hasMessageContaining("gone back");
+        faulty.follow((verb, _) -> {
+            assertThat(verb != Verb.CREATE || store.get(key).isPresent()).isTrue();
+            writer.trouble().filter(trouble -> trouble.contains("gone back")).ifPresent(_ -> store.create(key, bytes));
+            return Fault.NONE;
+        });
+        assertThat(writer.append(PAYLOAD).slot().value()).isEqualTo(6);
+    }
 
-@Test
+    @Test
     void aLostReplyIsNotTakenForARival() {
         ChainWriter writer = takeOver(troubled, 1);
         faulty.once(Verb.CREATE, "log/", () -> {}, Fault.REPLY_LOST);

@@ -1,9 +1,10 @@
 package io.tidewater.objects;
 
-import java.util.ArrayList;
 import io.tidewater.base.Environment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+
 /** The keys under a prefix that have one form. Other programs leave keys there too, such as empty "folder" objects. */
 public final class Listing {
     private static final int PAGE = 1000;
@@ -32,7 +33,11 @@ public final class Listing {
             String from = last;
             int wanted = last.equals(key) ? Math.min(PAGE, limit) : PAGE;
             List<ObjectInfo> page = Retries.call(environment, () -> store.list(prefix, from, wanted));
-            page.stream().map(ObjectInfo::key).filter(this::isOwn).limit(limit - keys.size()).forEach(keys::add);
+            page.stream()
+                    .map(ObjectInfo::key)
+                    .filter(this::isOwn)
+                    .limit(limit - keys.size())
+                    .forEach(keys::add);
             if (page.size() < wanted) {
                 break;
             }

@@ -149,15 +149,20 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     public Optional<byte[]> get(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
         Optional<byte[]> bytes = call("GET " + key, key, (client, _) -> {
-try {
-return fetch(client, key, range);
-} catch (S3Exception e) {
-if (e.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) { throw e; }
-return Optional.of(new byte[0]);
-}
-});
-if (bytes.isPresent() && bytes.get().length != length) { throw new StoreException.PastTheEnd(key, offset, length); }
-return bytes; }
+            try {
+                return fetch(client, key, range);
+            } catch (S3Exception e) {
+                if (e.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
+                    throw e;
+                }
+                return Optional.of(new byte[0]);
+            }
+        });
+        if (bytes.isPresent() && bytes.get().length != length) {
+            throw new StoreException.PastTheEnd(key, offset, length);
+        }
+        return bytes;
+    }
 
     @Override
     public List<ObjectInfo> list(String prefix, String after, int limit) {
@@ -277,8 +282,7 @@ return bytes; }
             int status = e.statusCode();
             boolean permanent = status == HttpURLConnection.HTTP_FORBIDDEN
                     || status == HttpURLConnection.HTTP_NOT_FOUND
-                    || status == HttpURLConnection.HTTP_MOVED_PERM
-                    ;
+                    || status == HttpURLConnection.HTTP_MOVED_PERM;
             throw new StoreException(
                     "%s answered %s with %d %s: %s"
                             .formatted(

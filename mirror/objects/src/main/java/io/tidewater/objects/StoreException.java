@@ -5,13 +5,13 @@ import org.jspecify.annotations.Nullable;
 /** The store gave no answer, or refused. Unless it is {@link #permanent}, the same request may succeed later. */
 public sealed class StoreException extends RuntimeException {
     /** A range was asked for that the object does not reach, so the object has been cut short. */
-public static final class PastTheEnd extends StoreException {
-public PastTheEnd(String key, long offset, int length) {
-super("%s has no %d bytes at %d.".formatted(key, length, offset), null, true);
-}
-}
+    public static final class PastTheEnd extends StoreException {
+        public PastTheEnd(String key, long offset, int length) {
+            super("%s has no %d bytes at %d.".formatted(key, length, offset), null, true);
+        }
+    }
 
-private final boolean permanent;
+    private final boolean permanent;
 
     public StoreException(String message) {
         this(message, null, false);

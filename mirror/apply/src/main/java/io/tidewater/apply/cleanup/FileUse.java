@@ -1,13 +1,14 @@
 package io.tidewater.apply.cleanup;
 
-import io.tidewater.table.state.Extent;
-import io.tidewater.apply.work.Inputs;
-import java.util.Map;
-import io.tidewater.table.state.MirrorState;
-import io.tidewater.table.metalog.Segment;
-import java.util.stream.Stream;
 import com.google.common.collect.Streams;
+import io.tidewater.apply.work.Inputs;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
+import java.util.Map;
+import java.util.stream.Stream;
+
 /**
  * An object that a table cannot do without.
  *
@@ -31,8 +32,11 @@ record FileUse(int tableId, String object, long leastSize, boolean feedOnly) {
                 table.files().values().stream()
                         .flatMap(file -> file.deletes().stored().stream())
                         .map(deletes -> of(id, deletes.extent(), false)),
-                table.feed().unpagedSteps()
-                        .flatMap(step -> step instanceof Segment segment ? Stream.of(of(id, Inputs.extent(segment.file()), true)) : Stream.empty()),
+                table.feed()
+                        .unpagedSteps()
+                        .flatMap(step -> step instanceof Segment segment
+                                ? Stream.of(of(id, Inputs.extent(segment.file()), true))
+                                : Stream.empty()),
                 table.feed().pages().stream().map(page -> of(id, page.extent(), true)),
                 table.feed().pages().stream()
                         .flatMap(page -> page.objects().keys().stream())
@@ -43,9 +47,11 @@ record FileUse(int tableId, String object, long leastSize, boolean feedOnly) {
         return new FileUse(tableId, extent.object(), extent.offset() + extent.length(), feedOnly);
     }
 
-    FileUse worse(FileUse other) { return feedOnly && !other.feedOnly ? other : this; }
+    FileUse worse(FileUse other) {
+        return feedOnly && !other.feedOnly ? other : this;
+    }
 
-boolean isMetBy(Map<String, Long> sizes) {
+    boolean isMetBy(Map<String, Long> sizes) {
         return sizes.getOrDefault(object, -1L) >= leastSize;
     }
 }

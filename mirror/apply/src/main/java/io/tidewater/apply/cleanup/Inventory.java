@@ -1,28 +1,29 @@
 package io.tidewater.apply.cleanup;
 
-import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.state.Extent;
-import io.tidewater.table.parquet.MissingFileException;
-import java.util.TreeMap;
-import io.tidewater.table.state.LostTables;
-import io.tidewater.table.state.Change;
-import java.util.stream.Collectors;
 import io.tidewater.apply.commit.Committer;
-import java.util.concurrent.ConcurrentSkipListMap;
+import io.tidewater.apply.commit.ObjectNames;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.objects.ObjectInfo;
+import io.tidewater.objects.Retries;
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.LostTables;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.tidewater.table.metalog.Metalog;
-import io.tidewater.table.state.MirrorState;
-import io.tidewater.objects.ObjectInfo;
-import io.tidewater.apply.commit.ObjectNames;
 import java.util.Optional;
-import java.util.function.Predicate;
-import io.tidewater.objects.Retries;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.tidewater.table.state.TableState;
-import io.tidewater.apply.work.Workbench;
+
 /**
  * Walks the store a page at a time, and finds the files that the state names and that are missing or cut short. It reports
  * them until they are back or no longer needed. Lost runs of indexes and of keys it only removes, since nothing depends on them.
@@ -48,32 +49,44 @@ public final class Inventory {
 
     public void step() {
         if (!resumed) {
-            lostTables.ids().forEach(id -> lostTables.objectOf(id).ifPresent(object -> losses.put(id, new FileUse(id, object, 0, false))));
+            lostTables
+                    .ids()
+                    .forEach(id -> lostTables
+                            .objectOf(id)
+                            .ifPresent(object -> losses.put(id, new FileUse(id, object, 0, false))));
             resumed = true;
         }
         List.copyOf(losses.values()).forEach(this::lookAgain);
         PREFIXES.forEach(this::lookAtPage);
-        losses.values().stream().filter(loss -> !loss.feedOnly()).forEach(loss -> lostTables.add(loss.tableId(), loss.object()));
+        losses.values().stream()
+                .filter(loss -> !loss.feedOnly())
+                .forEach(loss -> lostTables.add(loss.tableId(), loss.object()));
     }
 
     /** Any thread may ask. */
     public List<String> problems() {
         MirrorState state = committer.state();
-        return losses.values().stream().map(loss -> {
-            String table = Optional.ofNullable(state.tables().get(loss.tableId()))
-                    .map(it -> it.schema().namespace() + "." + it.schema().name())
-                    .orElse("a new table");
-            return (loss.feedOnly()
-                    ? "The store has lost %s, so part of the feed of %s cannot be read until it expires. Put the object back from a backup."
-                    : "The store has lost %s, so %s cannot be read. A table of PostgreSQL is copied again. Otherwise put the object back from a backup.")
-                    .formatted(loss.object(), table);
-        }).toList();
+        return losses.values().stream()
+                .map(loss -> {
+                    String table = Optional.ofNullable(state.tables().get(loss.tableId()))
+                            .map(it ->
+                                    it.schema().namespace() + "." + it.schema().name())
+                            .orElse("a new table");
+                    return (loss.feedOnly()
+                                    ? "The store has lost %s, so part of the feed of %s cannot be read until it expires. Put the object back from a backup."
+                                    : "The store has lost %s, so %s cannot be read. A table of PostgreSQL is copied again. Otherwise put the object back from a backup.")
+                            .formatted(loss.object(), table);
+                })
+                .toList();
     }
 
     private void lookAgain(FileUse loss) {
         Map<String, Long> sizes = sizes(list(loss.object(), "", 1));
-        if (FileUse.all(committer.state()).noneMatch(use -> use.tableId() == loss.tableId()
-                && use.object().equals(loss.object()) && use.feedOnly() == loss.feedOnly() && !use.isMetBy(sizes))) {
+        if (FileUse.all(committer.state())
+                .noneMatch(use -> use.tableId() == loss.tableId()
+                        && use.object().equals(loss.object())
+                        && use.feedOnly() == loss.feedOnly()
+                        && !use.isMetBy(sizes))) {
             lostTables.remove(loss.tableId());
             losses.remove(loss.tableId());
         }
@@ -85,19 +98,29 @@ public final class Inventory {
         MirrorState before = committer.state();
         List<ObjectInfo> page = list(prefix, after, PAGE);
         String last = page.size() < PAGE ? "" : page.getLast().key();
-        Predicate<String> isDue = key -> key.startsWith(prefix) && key.compareTo(after) > 0 && (last.isEmpty() || key.compareTo(last) <= 0);
+        Predicate<String> isDue = key ->
+                key.startsWith(prefix) && key.compareTo(after) > 0 && (last.isEmpty() || key.compareTo(last) <= 0);
         Map<String, Long> sizes = sizes(page);
 
-        Set<FileUse> suspects = FileUse.all(before).filter(use -> isDue.test(use.object()) && !use.isMetBy(sizes)).collect(Collectors.toSet());
+        Set<FileUse> suspects = FileUse.all(before)
+                .filter(use -> isDue.test(use.object()) && !use.isMetBy(sizes))
+                .collect(Collectors.toSet());
         Map<Integer, FileUse> worst = new TreeMap<>();
-if (!suspects.isEmpty()) {
-FileUse.all(committer.state()).filter(suspects::contains).forEach(use -> worst.merge(use.tableId(), use, FileUse::worse));
-}
-// A copy of the table ends its feed, so a listing alone must not cause one.
-List<FileUse> lost = worst.values().stream().filter(use -> !canRead(use)).toList();
-        Set<String> absent = before.uses().keySet().stream().filter(key -> isDue.test(key) && !sizes.containsKey(key)).collect(Collectors.toSet());
+        if (!suspects.isEmpty()) {
+            FileUse.all(committer.state())
+                    .filter(suspects::contains)
+                    .forEach(use -> worst.merge(use.tableId(), use, FileUse::worse));
+        }
+        // A copy of the table ends its feed, so a listing alone must not cause one.
+        List<FileUse> lost =
+                worst.values().stream().filter(use -> !canRead(use)).toList();
+        Set<String> absent = before.uses().keySet().stream()
+                .filter(key -> isDue.test(key) && !sizes.containsKey(key))
+                .collect(Collectors.toSet());
         if (!absent.isEmpty()) {
-            committer.commit(now -> now.tables().values().stream().flatMap(table -> withoutRuns(table, absent)).toList());
+            committer.commit(now -> now.tables().values().stream()
+                    .flatMap(table -> withoutRuns(table, absent))
+                    .toList());
         }
         if (!lost.isEmpty()) {
             // A committer that has been fenced would take its successor's cleanup for a loss.
@@ -108,22 +131,23 @@ List<FileUse> lost = worst.values().stream().filter(use -> !canRead(use)).toList
     }
 
     private boolean canRead(FileUse use) {
-try {
-new Extent(use.object(), Math.max(0, use.leastSize() - 1), 1).read(bench.environment(), bench.store());
-return true;
-} catch (MissingFileException | CorruptDataException _) {
-return false;
-}
-}
+        try {
+            new Extent(use.object(), Math.max(0, use.leastSize() - 1), 1).read(bench.environment(), bench.store());
+            return true;
+        } catch (MissingFileException | CorruptDataException _) {
+            return false;
+        }
+    }
 
-private static Stream<Change> withoutRuns(TableState table, Set<String> absent) {
+    private static Stream<Change> withoutRuns(TableState table, Set<String> absent) {
         return Stream.concat(
                 table.keyRuns().values().stream()
                         .filter(run -> run.objects().anyMatch(absent::contains))
                         .map(run -> new Change.KeyRunRemoved(table.id(), run.id())),
-                table.indexes().values().stream().flatMap(index -> index.runs().values().stream()
-                        .filter(run -> run.objects().anyMatch(absent::contains))
-                        .map(run -> new Change.IndexRunRemoved(table.id(), index.id(), run.id()))));
+                table.indexes().values().stream()
+                        .flatMap(index -> index.runs().values().stream()
+                                .filter(run -> run.objects().anyMatch(absent::contains))
+                                .map(run -> new Change.IndexRunRemoved(table.id(), index.id(), run.id()))));
     }
 
     private List<ObjectInfo> list(String prefix, String after, int limit) {

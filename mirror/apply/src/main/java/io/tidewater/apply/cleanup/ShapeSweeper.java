@@ -1,8 +1,8 @@
 package io.tidewater.apply.cleanup;
 
-import io.tidewater.objects.Listing;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.objects.Listing;
 import io.tidewater.table.state.StoredShapes;
 import java.time.Duration;
 import java.util.List;
@@ -10,7 +10,6 @@ import java.util.Set;
 
 /** Deletes the checkpoints of maintained queries that have outlived the files which they name. */
 public final class ShapeSweeper {
-    
 
     private final Workbench bench;
     private final Pace looks;

@@ -1,9 +1,5 @@
 package io.tidewater.apply.tables;
 
-import io.tidewater.table.codec.CorruptDataException;
-import java.util.stream.IntStream;
-import io.tidewater.table.parquet.MissingFileException;
-import io.tidewater.table.metalog.SchemaChange;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -24,10 +20,13 @@ import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Turn;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
@@ -48,6 +47,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -121,19 +121,20 @@ public final class Applier {
                         Lists.newArrayList(Iterables.limit(state.pending().values(), 64)),
                         Span::rows)
                 .getFirst();
-try {
-return applyRound(state, spans);
-} catch (MissingFileException | CorruptDataException e) {
-// A table that has lost a file is copied again, and a round that drops it need not read it.
-List<Span> all = List.copyOf(state.pending().values());
-int end = IntStream.range(spans.size(), all.size())
-.filter(i -> all.get(i).schemaChanges().stream().anyMatch(SchemaChange.Drop.class::isInstance))
-.max().orElseThrow(() -> e);
-return applyRound(state, all.subList(0, end + 1));
-}
-}
+        try {
+            return applyRound(state, spans);
+        } catch (MissingFileException | CorruptDataException e) {
+            // A table that has lost a file is copied again, and a round that drops it need not read it.
+            List<Span> all = List.copyOf(state.pending().values());
+            int end = IntStream.range(spans.size(), all.size())
+                    .filter(i -> all.get(i).schemaChanges().stream().anyMatch(SchemaChange.Drop.class::isInstance))
+                    .max()
+                    .orElseThrow(() -> e);
+            return applyRound(state, all.subList(0, end + 1));
+        }
+    }
 
-private boolean applyRound(MirrorState state, List<Span> spans) {
+    private boolean applyRound(MirrorState state, List<Span> spans) {
         List<TableEdit> edits =
                 bench.compute(Schemas.after(state, spans).stretches(spans), stretch -> apply(state, stretch));
         // While apply was paused, however briefly, these spans may have been merged into others.

@@ -1,6 +1,5 @@
 package io.tidewater.apply.cleanup;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
@@ -8,6 +7,7 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShapeSweeperTest {

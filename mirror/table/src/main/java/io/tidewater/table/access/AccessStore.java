@@ -1,10 +1,9 @@
 package io.tidewater.table.access;
 
-import io.tidewater.objects.Listing;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.UserError;
-import io.tidewater.objects.ObjectInfo;
+import io.tidewater.objects.Listing;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
@@ -20,7 +19,6 @@ import java.util.function.UnaryOperator;
 public final class AccessStore {
     private static final String PREFIX = "access/";
     private static final int FORMAT = 2;
-    
 
     /** @param id lets a writer whose reply was lost recognize its own revision */
     record Revision(int format, long number, UUID id, AccessList list) {}
@@ -70,8 +68,8 @@ public final class AccessStore {
             return known;
         }
         String first = key(next.get().number());
-List<String> later = new Listing(environment, store, PREFIX, "\\d{12}").after(first, Integer.MAX_VALUE);
-return adopt(read(later.isEmpty() ? first : later.getLast()).orElseThrow());
+        List<String> later = new Listing(environment, store, PREFIX, "\\d{12}").after(first, Integer.MAX_VALUE);
+        return adopt(read(later.isEmpty() ? first : later.getLast()).orElseThrow());
     }
 
     private synchronized Revision adopt(Revision found) {

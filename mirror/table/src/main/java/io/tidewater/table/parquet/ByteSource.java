@@ -3,7 +3,6 @@ package io.tidewater.table.parquet;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.objects.Retries;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -40,7 +39,8 @@ public interface ByteSource {
 
     /** One ranged request for each read. Throws {@link MissingFileException} once cleanup has deleted the object. */
     static ByteSource of(Environment environment, ObjectStore store, DataFile file) {
-        return (offset, length) -> StoredRange.read(environment, file.object(), () -> store.get(file.object(), file.offset() + offset, length));
+        return (offset, length) -> StoredRange.read(
+                environment, file.object(), () -> store.get(file.object(), file.offset() + offset, length));
     }
 
     /** Reads the chunks now, those that lie close together at once, and serves them from memory. */

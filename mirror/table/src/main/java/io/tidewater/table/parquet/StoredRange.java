@@ -1,11 +1,12 @@
 package io.tidewater.table.parquet;
 
-import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.base.Environment;
-import java.util.Optional;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
+import io.tidewater.table.codec.CorruptDataException;
+import java.util.Optional;
 import java.util.function.Supplier;
+
 /** Reads a range that a log entry names, and so one that the store must have. */
 public final class StoredRange {
     private StoredRange() {}

@@ -1,12 +1,11 @@
 package io.tidewater.table.state;
 
-import io.tidewater.table.parquet.StoredRange;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.objects.Retries;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.parquet.StoredRange;
 
 /** A range of an object. */
 public record Extent(String object, long offset, int length) {

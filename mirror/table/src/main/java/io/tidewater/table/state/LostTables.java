@@ -1,12 +1,14 @@
 package io.tidewater.table.state;
 
-import io.tidewater.objects.Listing;
-import io.tidewater.base.Environment;
-import java.util.List;
-import io.tidewater.objects.ObjectStore;
-import java.util.Optional;
-import io.tidewater.objects.Retries;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.base.Environment;
+import io.tidewater.objects.Listing;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import java.util.List;
+import java.util.Optional;
+
 /** Where apply names the tables of which the store has lost rows, so that capture can copy them again. */
 public final class LostTables {
     private static final String PREFIX = "lost/";
@@ -20,9 +22,10 @@ public final class LostTables {
     }
 
     public List<Integer> ids() {
-        return new Listing(environment, store, PREFIX, "\\d{1,9}").all().stream()
-                .map(key -> Integer.valueOf(key.substring(PREFIX.length())))
-                .toList();
+        return new Listing(environment, store, PREFIX, "\\d{1,9}")
+                .all().stream()
+                        .map(key -> Integer.valueOf(key.substring(PREFIX.length())))
+                        .toList();
     }
 
     /** One of the objects that the table has lost. */

@@ -1,0 +1,7 @@
+# S16: an empty "folder" object stopped capture and apply
+
+**Cause.** Listings of floors, pins, slots and users parsed every key under their prefix as a number. `up` also took `metalog/` for a mirror.
+
+**Fix.** They all list through `Listing`, which passes over keys of another form and pages on past them.
+
+**Test.** `ChainTest.keysOfOtherProgramsArePassedOver`, with folders as S3's console and Hadoop write them, and a hidden file. It fails without the filter.

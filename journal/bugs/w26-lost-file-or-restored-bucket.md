@@ -1,0 +1,15 @@
+# W26: a lost file, or a bucket that went back, left a table unreadable under "Healthy"
+
+**Cause.** Nothing compared the bucket with what the logs name, and a failed read was only logged. Writers created their next slot without looking whether their last ones were still there.
+
+**Fix.**
+- Before each create, `Chain` looks for the two entries before it. If one is gone or replaced, and not below the floor, the writer waits and reports that the bucket has gone back. So no commit is confirmed beyond a hole,
+  and the restart after a restore finds an unbroken log. Two are checked because an entry that was in flight can land just after the restore.
+- `Inventory` lists one page of the bucket every 10 s and compares it with the state. A file counts as lost if the state named it before and after the listing, a read of it fails too,
+  and an entry then proves that this committer is not fenced. The node reports it until it is back or no longer needed, and stores `lost/<table id>`, which outlasts restarts. Lost runs of indexes and keys are only removed.
+- A round of apply that meets a lost file goes on to the batch that drops its table, if there is one.
+
+**Tests.** `ChainTest.nobodyWritesPastTheHoleThatARestoreLeaves` and `LostFilesTest`. All but the case against false alarms fail with those three parts switched off.
+
+**Costs.** Two small GETs side by side before each entry of either log, so one more round trip in capture's latency. Two listings every 10 s.
+A bucket of 100,000 objects is walked in 17 minutes. A file with wrong bytes of the right length is not found this way: reads of it fail, and the status does not say so. The built-in source has no new copy, so there the loss is only named.
