@@ -140,13 +140,13 @@ public final class Committer {
 
     private boolean append(Checkpoint checkpoint, List<Change> changes) {
         checkLeads();
+        long stampedNanos = environment.nanoTime();
         VersionEntry entry = VersionEntry.after(state, name, clockMillis(), checkpoint, changes);
         // Folding first keeps an entry that no reader could follow out of the log.
         MirrorState next = state.next(writer.epoch(), entry);
         byte[] payload = entry.encode();
         heartbeat.restart();
         long start = startNanos;
-        long sentNanos = environment.nanoTime();
         try {
             writer.append(payload);
         } catch (RuntimeException e) {
@@ -154,7 +154,7 @@ public final class Committer {
             throw e;
         }
         // Readers learn only now what the entry condemns, so a stall must not use up their retention.
-        startNanos = start + Math.max(0, environment.nanoTime() - sentNanos - HEARTBEAT.toNanos());
+        startNanos = start + Math.max(0, environment.nanoTime() - stampedNanos - HEARTBEAT.toNanos());
         state = next;
         loggedBytes.addAndGet(payload.length);
         return true;
