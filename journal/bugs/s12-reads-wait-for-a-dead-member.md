@@ -14,7 +14,7 @@ In a second step it makes it *replaceable*, and any node that cannot reach it ma
 - Release 0.3.0 cannot parse the two new fields. They are left out while false, and set only once the metalog's head is of format 3, which that release cannot serve.
 
 **Tests.** In `AgreementTest`: `anyNodeTakesOverFromAMemberThatWasLeftAlone`, `aMemberThatWasReplacedWhilePausedAgreesToNothingOld`, `aMemberIsReplaceableOnlyOnceItLooksAtTheStore` and `nodesThatCannotReachEachOtherBothAnswer`; all four fail without the fix.
-The simulation's operator no longer helps a replaceable membership. `AgreementIT` used to expect the refusal after this very fault, and now expects an answer. Its other assertions moved to `LostMembersIT`, where two members die together.
+The simulation's operator no longer helps a replaceable membership, and seeds 700,000 to 702,999 all passed. `AgreementIT` used to expect the refusal after this very fault, and now expects an answer. Its other assertions moved to `LostMembersIT`, where two members die together.
 
 **Cost.** While one member is left, each read waits for one or two GETs, and gets `57P03` if the store is away too. A failure takes two more small objects. A cluster with one query node is as before.
 

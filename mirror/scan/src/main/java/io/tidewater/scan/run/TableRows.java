@@ -1,6 +1,7 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.column.Selection;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -143,7 +145,10 @@ public final class TableRows {
         int place = split.columns().indexOf(key);
         List<ColumnVector> found = new ArrayList<>();
         int[] missing = {term.values().listed()};
-        read(groups(filter, view::isRecent), false, _ -> missing[0] > 0 ? filter : null, block -> {
+        // Other reads change what counts as recent, and no part may fall between the two searches.
+        Set<Part> recent = Sets.newIdentityHashSet();
+        split.slices().stream().map(Split.Slice::part).filter(view::isRecent).forEach(recent::add);
+        read(groups(filter, recent::contains), false, _ -> missing[0] > 0 ? filter : null, block -> {
             found.add(block.column(place));
             missing[0] -= block.size();
             reader.accept(block);
@@ -160,7 +165,7 @@ public final class TableRows {
             }
         });
         Predicate narrower = and(new Predicate.Within(key, ValueSet.of(order, List.copyOf(sought))));
-        List<Group> older = groups(narrower, part -> !view.isRecent(part)).stream()
+        List<Group> older = groups(narrower, part -> !recent.contains(part)).stream()
                 .map(group -> Map.entry(sparseness(group), group))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)

@@ -157,6 +157,37 @@ class ColdScanTest {
     }
 
     @Test
+    void aKeyIsFoundThoughItsFileBecomesRecentDuringTheSearch() {
+        List<Column> columns = COLUMNS.subList(0, 2);
+        var table =
+                new TableAt(new TableSchema(1, 1, "public", "t", columns, List.of(1)), false, 1, true, 1, List.of());
+        List<Split.Slice> slices = new ArrayList<>();
+        for (int key : List.of(0, FILES)) {
+            var writer = new ParquetWriter(columns, List.of(1));
+            writer.add(0, key);
+            writer.add(1, key);
+            writer.endRow();
+            EncodedFile encoded = writer.finishByColumn();
+            STORE.create("single-" + key, encoded.bytes());
+            slices.add(Split.Slice.whole(new Part.Target(encoded.storedAs("single-" + key), Deletes.NONE, key)));
+        }
+        TableCaches caches = withHistory();
+        var older = new Lineage(0, Segment.Kind.INSERTS, Position.ZERO, Position.ZERO, 0, 0);
+        List<Long> found = new ArrayList<>();
+
+        new TableRows(new Split(table, new Predicate.All(List.of()), columns, slices), caches, Cancellation.NONE)
+                .among(1, LongVector.of(0, FILES), block -> {
+                    found.addAll(Longs.asList(((LongVector) block.column(0)).values()));
+                    // Another read lists an older version of the table.
+                    caches.of(1)
+                            .targetParts(TreePMap.singleton(
+                                    1L, new TargetFile(1, BY_GROUP.getFirst().file(), Deletes.NONE, older)));
+                });
+
+        assertThat(found).containsExactlyInAnyOrder(0L, (long) FILES);
+    }
+
+    @Test
     void keysAreFoundInFilesOfScatteredUpdates() {
         List<Column> columns = COLUMNS.subList(0, 2);
         var table =

@@ -1,0 +1,12 @@
+# A maintained total kept a row's old version
+
+**How it showed.** In a recorded run under faults (the built-in recorder, seed 2807), `count(*)` on one node's `applied` gave 88 rows for 87, at three positions in a row. Scans at those positions were right.
+
+**Cause.** To subtract a changed row, a shape looks its key up in the recent files and then in the others. What counts as recent is shared by all reads of the table, and `live` and `applied` stand on different versions.
+If it changed between the two searches, a file was in neither. That this race is what hit the run is inferred: it gives exactly that picture, and the run does not repeat.
+
+**Fix.** `TableRows.lookUp` decides once which files are recent. The other users of that test only choose what to fetch ahead or cache.
+
+**Test.** `ColdScanTest.aKeyIsFoundThoughItsFileBecomesRecentDuringTheSearch`.
+
+**Cost.** None measured. No release had the bug.
