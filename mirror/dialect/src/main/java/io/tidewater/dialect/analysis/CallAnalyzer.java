@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.type.Kind;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.CatalogFunction;
@@ -83,7 +85,8 @@ final class CallAnalyzer {
         Expr filter = clauses.filter() == null
                 ? Core.TRUE
                 : expressions.condition(expressions.analyze(clauses.filter()), "FILTER");
-        for (Expr input : Iterables.concat(arguments, List.of(filter), Lists.transform(order, SortKey::value))) {
+        List<Expr> inputs = Lists.newArrayList(Iterables.concat(arguments, List.of(filter), Lists.transform(order, SortKey::value)));
+for (Expr input : inputs) {
             ExpressionAnalyzer.refuseSets(input, "the arguments of " + name);
             ExpressionAnalyzer.refuseWindows(input, "the arguments of " + name);
             if (clauses.over() == null) {
@@ -122,21 +125,22 @@ final class CallAnalyzer {
         if (window != null) {
             resolved = substitute(name, arguments, window).orElse(resolved);
         }
-        List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
-                ? expressions.scope.order()
-                : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
-        return resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
-    }
+        Scope owner = window == null ? expressions.scope.ownerOfAggregate(inputs) : expressions.scope;
+    List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
+            ? owner.order()
+            : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+    Expr result = resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
+    return window == null ? expressions.aggregateOf(owner, result) : result;
+}
 
-    /** A definition may ignore an argument, but an aggregate or a set in it still decides how many rows there are. */
-    private Expr keepingRows(Expr result, List<Expr> arguments) {
-        Predicate<Expr> decidesRows = value -> Aggregation.isNeededBy(value) || Core.returnsSet(value);
-        return expressions.scope.arguments() != null || decidesRows.test(result)
-                ? result
-                : arguments.stream().filter(decidesRows).reduce(result, (kept, ignored) -> Core.after(ignored, kept));
-    }
+/** A definition may ignore an argument, but a set in it still decides how many rows there are. */
+private Expr keepingRows(Expr result, List<Expr> arguments) {
+    return expressions.scope.arguments() != null || Core.returnsSet(result)
+            ? result
+            : arguments.stream().filter(Core::returnsSet).reduce(result, (kept, ignored) -> Core.after(ignored, kept));
+}
 
-    /** A function with the same answer, for one that the engine gets wrong over this window. */
+/** A function with the same answer, for one that the engine gets wrong over this window. */
     private Optional<Functions.Resolved> substitute(String name, List<Expr> arguments, Aggregate.Window window) {
         if (name.equals("dense_rank") && window.order().isEmpty()) {
             // It reads stray memory, which ends the process.
@@ -192,8 +196,12 @@ final class CallAnalyzer {
                         arguments.size() == 2
                                 ? Choices.nullIf(functions, arguments.getFirst(), arguments.getLast())
                                 : null;
-                    case "grouping" ->
-                        new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE);
+                    case "grouping" -> expressions.aggregateOf(
+ expressions.scope.ownerOfAggregate(arguments),
+ new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
+case "pg_typeof" -> arguments.size() == 1 && arguments.getFirst().type().is(Kind.UNKNOWN) && arguments.getFirst() instanceof Expr.Constant
+ ? new Expr.Constant((long) SqlType.UNKNOWN.oid(), SqlType.of(Kind.REGTYPE))
+ : null;
                     default ->
                         arguments.size() == 1 && CASTS.contains(name)
                                 ? Casts.explicit(functions, arguments.getFirst(), SqlType.parse(name))

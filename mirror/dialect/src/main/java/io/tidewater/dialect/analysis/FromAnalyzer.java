@@ -1,5 +1,9 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.function.Predicate;
+
+import io.tidewater.dialect.plan.SortKey;
+
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.function.ArrayFunctions;
@@ -119,7 +123,7 @@ final class FromAnalyzer {
         FromNamespace.Table visible = named.names().tables().getFirst();
         String schema = bound.map(it -> it.then().schema()).orElse(relation.schema());
         return named.under(FromNamespace.of(new FromNamespace.Table(
-                source.alias() == null ? schema : "", visible.name(), visible.columns(), key, false, false)));
+                source.alias() == null ? schema : "", visible.name(), visible.columns(), key, false, false, NamedValue.names(columns))));
     }
 
     private Input sampled(Source.Sampled source) {
@@ -208,7 +212,7 @@ final class FromAnalyzer {
                 name,
                 source.alias());
         return rows.under(
-                FromNamespace.of(new FromNamespace.Table("", name, rows.names().columns(), List.of(), false, scalar)));
+                FromNamespace.of(new FromNamespace.Table("", name, rows.names().columns(), List.of(), false, scalar, NamedValue.names(rows.names().columns()))));
     }
 
     /** The members of JSON objects, as the columns of a definition list. */
@@ -251,21 +255,24 @@ final class FromAnalyzer {
     }
 
     /** A series of integers streams, however long it is. */
-    private Input single(NamedValue column) {
-        List<Expr> bounds = ArrayFunctions.integerSeries(column.value());
-        if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
-            return Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(column)).asInput(functions);
-        }
-        var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
-        return Rows.of(
-                        series,
-                        List.of(),
-                        List.of(column.with(Casts.explicit(
-                                functions, series.slot(), column.value().type()))))
-                .asInput(functions);
+private Input single(NamedValue column) {
+    List<Expr> bounds = ArrayFunctions.integerSeries(column.value());
+    if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
+        return Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(column)).asInput(functions);
     }
+    var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
+    Expr step = bounds.getLast();
+    SortKey order = step.constant() instanceof Long fixed
+            ? new SortKey(series.slot(), fixed < 0, false)
+            : SortKey.ascending(functions.inline("CASE WHEN $2 > 0 THEN $1 ELSE ~ $1 END", List.of(series.slot(), step)));
+    return new Rows(
+                    Plan.Select.of(series, List.of(), List.of()),
+                    List.of(column.with(Casts.explicit(functions, series.slot(), column.value().type()))),
+                    Sequence.by(List.of(order)))
+            .asInput(functions);
+}
 
-    private Input join(Source.Join join, FromNamespace before) {
+private Input join(Source.Join join, FromNamespace before) {
         Input left = item(join.left(), before);
         Input right = item(join.right(), before.plus(left.names()));
         FromNamespace both = left.names().plus(right.names());
@@ -317,7 +324,7 @@ final class FromAnalyzer {
 
     private static boolean uses(Expr value, Plan side) {
         return !Collections.disjoint(
-                Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()).outerSlots(), side.slots());
+                Plan.slotsReadBy(List.of(value)), side.slots());
     }
 
     private static Plan filtered(Plan rows, List<Expr> conditions) {
@@ -344,12 +351,17 @@ final class FromAnalyzer {
             List<Expr> both = List.of(first.value(), second.value());
             on.add(Comparisons.compare(functions, Comparison.EQUAL, first.value(), second.value()));
             SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
-            Expr merged = type == JoinType.FULL
-                    ? Choices.coalesce(functions, both)
-                    : Casts.explicit(functions, type == JoinType.RIGHT ? second.value() : first.value(), common);
-            columns.add(new NamedValue(name, merged, first.modifier() == second.modifier() ? first.modifier() : -1));
-        }
-        Stream.concat(left.columns().stream(), right.columns().stream())
+            int modifier = first.modifier() == second.modifier() && first.value().type().plain().equals(second.value().type().plain()) ? first.modifier() : -1;
+ Predicate<NamedValue> needsCast = side -> side.modifier() != modifier || !side.value().type().plain().equals(common);
+ // An inner join shows the side that needs no cast, whose equal value may print otherwise.
+ boolean fromRight = type == JoinType.RIGHT || (type == JoinType.INNER && needsCast.test(first) && !needsCast.test(second));
+ Expr merged = type == JoinType.FULL
+        ? Choices.coalesce(functions, both)
+        : Casts.explicit(functions, fromRight ? second.value() : first.value(), common);
+ columns.add(new NamedValue(name, merged, modifier));
+}
+
+Stream.concat(left.columns().stream(), right.columns().stream())
                 .filter(column -> !names.contains(column.name()))
                 .forEach(columns::add);
         return columns;

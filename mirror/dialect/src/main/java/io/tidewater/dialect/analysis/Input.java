@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.stream.Stream;
+
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
@@ -23,6 +25,14 @@ record Input(Plan plan, FromNamespace names, List<SortKey> order, Sequence seque
     Input under(FromNamespace others) {
         return new Input(plan, others, order, sequence);
     }
+
+/** The rows that meet the conditions, with further slots. */
+Input beside(List<Expr> where, List<Plan.Projection> more) {
+    List<Plan.Projection> outputs = Stream.concat(
+                    plan.slots().stream().map(slot -> new Plan.Projection(slot, slot)), more.stream())
+            .toList();
+    return new Input(Plan.Select.of(plan, where, outputs), names, order, sequence);
+}
 
     /** All that is known of the rows' order. */
     Sequence knownOrder() {

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.plan.SortKey;
+
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
@@ -209,13 +211,20 @@ final class QueryAnalyzer {
         List<NamedValue> columns = IntStream.range(0, slots.size())
                 .mapToObj(i -> new NamedValue("column" + (i + 1), slots.get(i)))
                 .toList();
-        return new Input(
-                new Plan.Values(
-                        slots, rows.stream().map(row -> cast(row, slots)).toList()),
-                FromNamespace.of("", columns));
+        List<List<Expr>> cast = rows.stream().map(row -> cast(row, slots)).toList();
+    if (rows.size() == 1) {
+        return new Input(new Plan.Values(slots, cast), FromNamespace.of("", columns));
     }
+    var place = new Slot(SqlType.INT4);
+    var numbered = new Plan.Values(
+            Stream.concat(slots.stream(), Stream.of(place)).toList(),
+            IntStream.range(0, cast.size())
+                    .mapToObj(i -> Stream.concat(cast.get(i).stream(), Stream.of(Expr.integer(i))).toList())
+                    .toList());
+    return new Input(numbered, FromNamespace.of("", columns), List.of(), Sequence.by(List.of(SortKey.ascending(place))));
+}
 
-    private List<Slot> commonSlots(String construct, List<List<Expr>> rows) {
+private List<Slot> commonSlots(String construct, List<List<Expr>> rows) {
         List<SqlType> types = commonTypes(construct, rows);
         return IntStream.range(0, types.size())
                 .mapToObj(i -> Slot.holding(

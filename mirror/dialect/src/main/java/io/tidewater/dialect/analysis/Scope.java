@@ -1,5 +1,12 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.plan.Plan;
+import java.util.Set;
+import java.util.Collections;
+import io.tidewater.dialect.plan.Derivation;
+
+import io.tidewater.dialect.plan.Slot;
+
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
@@ -20,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param commonTables each gives a fresh reference
  * @param arguments inside the definition of a function or view, what {@code $1} and so on mean; otherwise null
  * @param order the order in which the rows of the FROM clause come, if it gives them one
+ * @param lifted the aggregates of this SELECT that its subqueries call, by the slots that stand for them there; null in a
+ *     place that allows none
  */
 record Scope(
         @Nullable Scope parent,
@@ -27,26 +36,55 @@ record Scope(
         Map<String, Supplier<Input>> commonTables,
         Map<String, Node.Window> windows,
         List<SortKey> order,
-        @Nullable List<Expr> arguments) {
-    static final Scope TOP = new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null);
+        @Nullable List<Expr> arguments,
+ @Nullable Map<Slot, Expr> lifted) {
+ static final Scope TOP = new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null, null);
 
     static Scope ofDefinition(List<Expr> arguments) {
-        return new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), arguments);
+        return new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), arguments, null);
     }
 
     Scope inner(FromNamespace innerNames) {
-        return inner(innerNames, Map.of(), List.of());
-    }
+        return new Scope(this, innerNames, commonTables, Map.of(), List.of(), arguments, null);
+}
 
-    Scope inner(FromNamespace innerNames, Map<String, Node.Window> innerWindows, List<SortKey> innerOrder) {
-        return new Scope(this, innerNames, commonTables, innerWindows, innerOrder, arguments);
-    }
+/** Of the clauses of a SELECT that may hold aggregates. */
+Scope ofSelect(Input from, Map<String, Node.Window> innerWindows, Map<Slot, Expr> innerLifted) {
+    return new Scope(this, from.names(), commonTables, innerWindows, from.order(), arguments, innerLifted);
+}
 
-    Scope with(String name, Supplier<Input> table) {
+/** An aggregate belongs to the innermost query whose columns it reads, and to its own if it reads none. */
+Scope ownerOfAggregate(List<Expr> inputs) {
+    Set<Slot> read = Plan.slotsReadBy(inputs);
+    for (Scope level = this; level != null && arguments == null; level = level.parent) {
+        if (level.hasAny(read)) {
+            if (level.lifted != null && !Collections.disjoint(level.lifted.keySet(), read)) {
+                throw new PgException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+            }
+            return level;
+        }
+    }
+    return this;
+}
+
+private boolean hasAny(Set<Slot> slots) {
+    return slots.stream().anyMatch(slot -> names.owner(slot).isPresent() || (lifted != null && lifted.containsKey(slot)));
+}
+
+/** What stands for one of this query's aggregates in a subquery. */
+Expr lift(Expr aggregate) {
+    if (lifted == null) {
+        throw new PgException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in this clause of the outer query");
+    }
+    var slot = new Slot(aggregate.type(), Derivation.of(aggregate));
+    lifted.put(slot, aggregate);
+    return slot;
+}
+
+Scope with(String name, Supplier<Input> table) {
         Map<String, Supplier<Input>> tables = new HashMap<>(commonTables);
         tables.put(name, table);
-        return new Scope(parent, names, tables, windows, order, arguments);
-    }
+        return new Scope(parent, names, tables, windows, order, arguments, lifted); }
 
     NamedValue column(Node.Name name) {
         String last = name.parts().getLast();
@@ -68,6 +106,12 @@ record Scope(
             throw e.at(name.offset());
         }
     }
+
+/** Whether a name that has a meaning stands for a whole row. */
+boolean isTable(Node.Name name) {
+    return name.parts().size() == 1
+            && nearest(level -> FromNamespace.find(level.columns(), name.parts().getFirst())).isEmpty();
+}
 
     /** The table with a name, which a schema may precede. */
     FromNamespace.Table table(List<String> qualifier) {

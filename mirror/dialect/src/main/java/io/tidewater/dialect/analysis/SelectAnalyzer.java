@@ -1,5 +1,12 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.Collections;
+
+import java.util.HashMap;
+import io.tidewater.dialect.plan.Slot;
+
+import java.util.ArrayList;
+
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
@@ -34,6 +41,9 @@ final class SelectAnalyzer {
     private final Functions functions;
     private final Query query;
     private final Scope outer;
+private final Map<Slot, Expr> lifted = new LinkedHashMap<>();
+/** By its place, how each column was written that no star stands for. */
+private final Map<Integer, Node> written = new HashMap<>();
 
     // The stage reached so far, and the expressions that later stages need, in terms of its slots.
     private Input from = Input.ONE_ROW;
@@ -50,40 +60,42 @@ final class SelectAnalyzer {
     }
 
     Rows analyze(Query.Select select) {
-        from = new FromAnalyzer(analysis, outer).analyze(select.from());
-        Scope scope = outer.inner(from.names(), select.windows(), from.order());
-        ExpressionAnalyzer expressions = analysis.expressions(scope);
-        columns = select.targets().stream()
-                .flatMap(target -> expressions.target(target).stream())
-                .toList();
-        where = select.where() == null
-                ? List.of()
-                : Core.conjuncts(expressions.condition(expressions.perRow(select.where(), "WHERE"), "WHERE"));
-        Expr having = select.having() == null
-                ? Core.TRUE
-                : expressions.condition(expressions.analyze(select.having()), "HAVING");
-        ExpressionAnalyzer.refuseWindows(having, "HAVING");
-        sortBy(analysis.expressions(scope));
-        distinctOn = select.distinctOn().stream()
-                .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
-                .toList();
-        checkDistinctOn();
-        if (!select.groupingSets().isEmpty() || select.having() != null || needed().anyMatch(Aggregation::isNeededBy)) {
-            if (!from.sequence().keys().isEmpty()) {
-                rewrite(from.sequence()::inAggregates);
-                having = from.sequence().inAggregates(having);
-            }
-            group(
-                    select.groupingSets().stream()
-                            .map(set -> set.stream()
-                                    .map(node -> groupKey(node, expressions))
-                                    .toList())
-                            .toList(),
-                    having);
-        } else if (!from.knownOrder().keys().isEmpty()) {
-            rewrite(from.knownOrder()::inWindows);
+    from = new FromAnalyzer(analysis, outer).analyze(select.from());
+    Scope scope = outer.ofSelect(from, select.windows(), lifted);
+    ExpressionAnalyzer expressions = analysis.expressions(scope);
+    ExpressionAnalyzer perRow = analysis.expressions(outer.inner(from.names()));
+    list(select, expressions);
+    where = select.where() == null
+            ? List.of()
+            : Core.conjuncts(perRow.condition(perRow.perRow(select.where(), "WHERE"), "WHERE"));
+    var computed = new GroupingKeys(expressions);
+    List<List<Expr>> sets = groupingSets(select, expressions, computed);
+    if (!computed.isEmpty()) {
+        from = computed.beside(from, where);
+        where = List.of();
+        expressions = new ExpressionAnalyzer(analysis, scope, computed::find);
+        list(select, expressions);
+    }
+    Expr having = select.having() == null
+            ? Core.TRUE
+            : expressions.condition(expressions.analyze(select.having()), "HAVING");
+    ExpressionAnalyzer.refuseWindows(having, "HAVING");
+    sortBy(expressions.again());
+    distinctOn = distinctOn(select, expressions);
+    checkDistinctOn();
+
+    if (!sets.isEmpty() || select.having() != null || !lifted.isEmpty() || needed().anyMatch(Aggregation::isNeededBy)) {
+        if (!from.sequence().keys().isEmpty()) {
+            rewrite(from.sequence()::inAggregates);
+            having = from.sequence().inAggregates(having);
+            lifted.replaceAll((_, aggregate) -> from.sequence().inAggregates(aggregate));
         }
-        if (select.distinct()) {
+        group(sets, having);
+    } else if (!from.knownOrder().keys().isEmpty()) {
+        rewrite(from.knownOrder()::inWindows);
+    }
+
+if (select.distinct()) {
             removeDuplicates();
         }
         return finish();
@@ -104,7 +116,27 @@ final class SelectAnalyzer {
         return finish();
     }
 
-    private void sortBy(ExpressionAnalyzer expressions) {
+    private void list(Query.Select select, ExpressionAnalyzer expressions) {
+    List<NamedValue> listed = new ArrayList<>();
+    for (Query.Target target : select.targets()) {
+        List<NamedValue> values = expressions.target(target);
+        boolean starred = target.value() instanceof Node.Star || (target.value() instanceof Node.FieldOf field && field.field().equals("*"));
+        if (!starred) {
+            written.put(listed.size(), target.value());
+        }
+        listed.addAll(values);
+    }
+    columns = listed;
+}
+
+private List<Expr> distinctOn(Query.Select select, ExpressionAnalyzer expressions) {
+    return select.distinctOn().stream()
+            .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
+            .toList();
+}
+
+private void sortBy(ExpressionAnalyzer expressions) {
+
         order = query.order().stream()
                 .map(item -> new SortKey(
                         output(item.value(), "ORDER BY").orElseGet(() -> expressions.analyze(item.value())),
@@ -113,15 +145,20 @@ final class SelectAnalyzer {
                 .toList();
     }
 
-    /** The output column that a bare name or a position stands for. */
     private Optional<Expr> output(Node node, String clause) {
-        if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
+    return place(node, clause).map(index -> columns.get(index).value());
+}
+
+/** The place of the output column that a bare name or a position stands for. */
+private Optional<Integer> place(Node node, String clause) {
+
+if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
             int position = Integer.parseInt(digits);
             if (position < 1 || position > columns.size()) {
                 throw new PgException(
                         SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + position + " is not in select list");
             }
-            return Optional.of(columns.get(position - 1).value());
+            return Optional.of(position - 1);
         } else if (node instanceof Node.Numeral || node instanceof Node.Text || node instanceof Node.Truth) {
             throw new PgException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
         } else if (node instanceof Node.Name(List<String> parts, int _) && parts.size() == 1) {
@@ -129,25 +166,37 @@ final class SelectAnalyzer {
                     .map(column -> new NamedValue(column.name(), column.value()))
                     .distinct()
                     .toList();
-            return FromNamespace.find(distinct, parts.getFirst()).map(NamedValue::value);
+            return FromNamespace.find(distinct, parts.getFirst()).map(found -> NamedValue.names(columns).indexOf(found.name()));
         }
         return Optional.empty();
     }
 
-    /** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */
-    private Expr groupKey(Node node, ExpressionAnalyzer expressions) {
-        boolean isInput = node instanceof Node.Name name
-                && (analysis.excluded.has(name.parts().getFirst())
-                        || FromNamespace.find(
-                                        from.names().columns(), name.parts().getFirst())
-                                .isPresent());
-        Expr key = (isInput ? Optional.<Expr>empty() : output(node, "GROUP BY"))
-                .orElseGet(() -> expressions.analyze(node));
-        ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
-        return key;
-    }
+    private List<List<Expr>> groupingSets(Query.Select select, ExpressionAnalyzer expressions, GroupingKeys computed) {
+    return select.groupingSets().stream()
+            .map(set -> set.stream()
+                    .map(node -> {
+                        Optional<Integer> place = groupedOutput(node);
+                        Expr key = place.map(index -> columns.get(index).value()).orElseGet(() -> expressions.analyze(node));
+                        ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
+                        if (!lifted.isEmpty() && !Collections.disjoint(Plan.slotsReadBy(List.of(key)), lifted.keySet())) {
+                            throw new PgException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+                        }
+                        Node source = place.isPresent() ? written.get(place.get()) : node;
+                        return source == null || select.groupingSets().size() == 1 ? key : computed.add(source, key);
+                    })
+                    .toList())
+            .toList();
+}
 
-    private void checkDistinctOn() {
+/** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */
+private Optional<Integer> groupedOutput(Node node) {
+    boolean isInput = node instanceof Node.Name name
+            && (analysis.excluded.has(name.parts().getFirst())
+                    || FromNamespace.find(from.names().columns(), name.parts().getFirst()).isPresent());
+    return isInput ? Optional.empty() : place(node, "GROUP BY");
+}
+
+private void checkDistinctOn() {
         Set<Expr> unmatched = new HashSet<>(distinctOn);
         for (SortKey key : order) {
             if (!unmatched.remove(key.value()) && !unmatched.isEmpty() && !distinctOn.contains(key.value())) {
@@ -168,7 +217,12 @@ final class SelectAnalyzer {
         var aggregation = new Aggregation(functions, from, keys);
         rewrite(aggregation::rewrite);
         List<Expr> kept = Core.conjuncts(aggregation.rewrite(having));
-        from = new Input(aggregation.plan(where), FromNamespace.EMPTY);
+        List<Plan.Projection> forSubqueries = lifted.entrySet().stream()
+        .map(each -> new Plan.Projection(each.getKey(), aggregation.rewrite(each.getValue())))
+        .toList();
+lifted.clear();
+var groups = new Input(aggregation.plan(where), FromNamespace.EMPTY);
+from = forSubqueries.isEmpty() ? groups : groups.beside(List.of(), forSubqueries);
         where = kept;
     }
 

@@ -91,7 +91,7 @@ public final class CollatedFunctions {
         SqlType type = Comparisons.comparedAs(comparison.symbol(), left.type(), right.type());
         UnaryOperator<Expr> text =
                 value -> Casts.explicit(functions, Casts.explicit(functions, value, type), SqlType.TEXT);
-        return Optional.of(collation(functions, Derivation.of(List.of(left, right))))
+        return Optional.of(collation(functions, Derivation.of(List.of(text.apply(left), text.apply(right)))))
                 .filter(collation -> !collation.ordersByBytes())
                 .map(collation -> comparison.apply(
                         functions.call("#compare_texts", text.apply(left), text.apply(right), named(collation)),

@@ -1,5 +1,10 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.pgwire.PrintedType;
+
+import com.google.common.collect.Lists;
+import java.util.stream.IntStream;
+
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -34,7 +39,9 @@ public final class Comparisons {
     private static final Operation APART =
             Operation.sql("apart", Casts.unseen("$0")).computedBy(a -> a.get(0));
 
-    private Comparisons() {}
+    private static final Operation ROW_KEY = Operation.sql("row_key", "create_sort_key($0, 'ASC NULLS LAST')");
+
+private Comparisons() {}
 
     /** The key by which values group. It is the value itself wherever the engine agrees with PostgreSQL. */
     public static Expr equalityKey(Functions functions, Expr value) {
@@ -100,17 +107,35 @@ public final class Comparisons {
     public static List<Expr> keys(Functions functions, Comparison comparison, Expr left, Expr right) {
         SqlType type = comparedAs(comparison.symbol(), left.type(), right.type());
         if (type.is(Kind.RECORD)) {
-            throw PgException.unsupported("comparing whole rows");
-        }
+    return rowKeys(functions, comparison, left, right);
+}
         List<Expr> both = Stream.of(left, right)
                 .map(each -> Casts.explicit(functions, each, type))
                 .toList();
         return type.is(Kind.NUMERIC)
                 ? Decimals.comparable(functions, comparison, both.getFirst(), both.getLast())
                 : both.stream()
-                        .map(each -> key(functions, each, comparison.needsOrder(), Derivation.of(List.of(left, right))))
-                        .toList();
+                        .map(each -> key(functions, each, comparison.needsOrder(), Derivation.of(both))) .toList(); }
+
+/** Unlike row constructors, whole rows take null for equal to null, and for greater than any value. */
+private static List<Expr> rowKeys(Functions functions, Comparison comparison, Expr left, Expr right) {
+    if (!left.type().is(Kind.RECORD) || !right.type().is(Kind.RECORD)) {
+        throw PgException.unsupported("comparing a whole row with a literal");
     }
+    List<Expr> first = Core.fields(Choices.once(left));
+    List<Expr> second = Core.fields(Choices.once(right));
+    List<List<Expr>> pairs = IntStream.range(0, first.size())
+            .mapToObj(i -> keys(functions, comparison.needsOrder() ? Comparison.LESS : comparison, free(functions, first.get(i)), free(functions, second.get(i))))
+            .toList();
+    List<String> names = Collections.nCopies(pairs.size(), "");
+    return List.of(
+            Core.ifPresent(left, Call.of(ROW_KEY, SqlType.of(Kind.BYTEA), Core.row(names, Lists.transform(pairs, List::getFirst)))),
+            Core.ifPresent(right, Call.of(ROW_KEY, SqlType.of(Kind.BYTEA), Core.row(names, Lists.transform(pairs, List::getLast)))));
+}
+
+private static Expr free(Functions functions, Expr value) {
+    return Casts.toExactly(functions, value, value.type().plain());
+}
 
     /** The type that the operator which PostgreSQL chooses for the two takes. */
     static SqlType comparedAs(String symbol, SqlType left, SqlType right) {
@@ -118,16 +143,28 @@ public final class Comparisons {
         Resolution.requireLikeArrays(symbol, both);
         Set<Kind> kinds = EnumSet.of(left.kind(), right.kind());
         kinds.remove(Kind.UNKNOWN);
-        if (kinds.stream().allMatch(kind -> kind.isString() || (kind == Kind.CHAR && kinds.size() > 1))) {
-            return kinds.contains(Kind.BPCHAR) && !kinds.contains(Kind.TEXT) && !kinds.contains(Kind.NAME)
-                    ? SqlType.of(Kind.BPCHAR)
-                    : SqlType.TEXT;
-        }
-        SqlType common = Coercion.findCommon(both).orElseThrow(() -> Resolution.missing(symbol, true, both));
-        return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
+        if (kinds.equals(EnumSet.of(Kind.NAME))) {
+    return SqlType.of(Kind.NAME);
+} else if (kinds.stream().allMatch(kind -> kind.isString() || (kind == Kind.CHAR && kinds.size() > 1))) {
+    return kinds.contains(Kind.BPCHAR) && !kinds.contains(Kind.TEXT) && !kinds.contains(Kind.NAME)
+            ? SqlType.of(Kind.BPCHAR)
+            : SqlType.TEXT;
+} else if (left.is(Kind.RECORD) && right.is(Kind.RECORD) && fieldTypes(left).equals(fieldTypes(right))) {
+    return left;
+}
+SqlType common = Coercion.findCommon(both).orElseThrow(() -> Resolution.missing(symbol, true, both));
+if (common.identity() == PrintedType.CIDR) {
+    return SqlType.opaque(PrintedType.INET);
+}
+
+return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
     }
 
-    /** {@code value IN (list)}. As in PostgreSQL, several candidates that use no column are first brought to one type. */
+    private static List<SqlType> fieldTypes(SqlType row) {
+    return row.members().stream().map(field -> field.type().plain()).toList();
+}
+
+/** {@code value IN (list)}. As in PostgreSQL, several candidates that use no column are first brought to one type. */
     public static Expr among(Functions functions, Expr value, List<Expr> list) {
         Map<Boolean, List<Expr>> byColumns =
                 list.stream().collect(Collectors.partitioningBy(each -> each.contains(Slot.class::isInstance)));
@@ -196,15 +233,14 @@ public final class Comparisons {
     /** GREATEST or LEAST, which pass over nulls. */
     public static Expr extreme(Functions functions, boolean greatest, List<Expr> values) {
         SqlType type = Coercion.common(functions, greatest ? "GREATEST" : "LEAST", values);
-        Derivation collation = Derivation.of(values);
-        List<Expr> cast = values.stream()
-                .map(each -> Casts.explicit(functions, each, type))
-                .map(each -> type.isCollatable() ? collation.mark(each) : each)
-                .toList();
-        // The engine's own functions turn -0 into 0.
+        List<Expr> typed = values.stream().map(each -> Casts.explicit(functions, each, type)).toList();
+Derivation collation = Derivation.of(typed);
+List<Expr> cast = typed.stream().map(each -> type.isCollatable() ? collation.mark(each) : each).toList();
+
+// The engine's own functions turn -0 into 0.
         if (!type.isFree()
                 && !type.scalar().kind().isFloat()
-                && orderKey(functions, cast.getFirst()).equals(cast.getFirst())) {
+                && !type.is(Kind.RECORD) && cast.stream().allMatch(each -> orderKey(functions, each).equals(each))) {
             return Call.of(greatest ? EXTREME_HIGH : EXTREME_LOW, type, cast);
         }
         return cast.stream()

@@ -39,7 +39,9 @@ final class TimeFunctions {
         table.scalar("overlaps(T, interval, T, interval)")
                 .over(TIMESTAMPS + " time")
                 .as("($1, $1 + $2) OVERLAPS ($3, $3 + $4)");
-        table.scalar("overlaps(T, T, T, T)").over(TIMESTAMPS + " time").as("""
+        table.scalar("overlaps(T, interval, T, T)").over(TIMESTAMPS + " time").as("($1, $1 + $2) OVERLAPS ($3, $4)");
+table.scalar("overlaps(T, T, T, interval)").over(TIMESTAMPS + " time").as("($1, $2) OVERLAPS ($3, $3 + $4)");
+table.scalar("overlaps(T, T, T, T)").over(TIMESTAMPS + " time").as("""
                 CASE WHEN least($1, $2) > least($3, $4) THEN least($1, $2) < greatest($3, $4) OR NULL AND num_nulls($1, $2, $3, $4) > 0
                   WHEN least($1, $2) < least($3, $4) THEN least($3, $4) < greatest($1, $2) OR NULL AND num_nulls($1, $2, $3, $4) > 0
                   WHEN num_nulls($1, $2, $3, $4) = 0 THEN true END""");

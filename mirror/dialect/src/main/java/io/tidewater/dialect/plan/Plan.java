@@ -70,7 +70,12 @@ public sealed interface Plan {
         return read;
     }
 
-    default boolean isVolatile() {
+    /** The slots that expressions read, also within their subqueries. */
+static Set<Slot> slotsReadBy(List<Expr> values) {
+    return Select.of(Values.ONE_ROW, values, List.of()).outerSlots();
+}
+
+default boolean isVolatile() {
         List<Plan> steps = new ArrayList<>();
         walk(steps::add);
         return steps.stream()

@@ -60,6 +60,7 @@ final class RegexSyntax {
 
     private boolean repeatsCaptures;
     private boolean nests;
+private boolean repeatsVaryingGroup;
 
     /** @param newlines whether anchors match at line breaks, and wildcards do not cross them */
     RegexSyntax(String source, boolean newlines, boolean anyCase, Collation collation) {
@@ -157,7 +158,8 @@ final class RegexSyntax {
             repeatsCaptures |= !quantifier.group().startsWith("?")
                     && CAPTURE.matcher(group).find()
                     && !splitsOneWay(group);
-            nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
+            repeatsVaryingGroup |= CAPTURE.matcher(group).find() && !splitsOneWay(group);
+nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
             greedy += !fixed && quantifier.group(1).isEmpty() ? 1 : 0;
             lazy += quantifier.group(1).length();
             java.append(quantifier.group());
@@ -295,13 +297,20 @@ final class RegexSyntax {
             case 'Z' -> "\\z";
             case 'b' -> literal('\b');
             case 'B' -> literal('\\');
-            case '1', '2', '3', '4', '5', '6', '7', '8', '9' ->
-                (anyCase ? "(?iu:\\" : "(?:\\") + Character.toString(c) + ")";
+            case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> backReference(c);
             default -> throw PgException.unsupported("\\" + Character.toString(c) + " in a regular expression");
         };
     }
 
-    private static String literal(int c) {
+    /** Java forgets a repetition that matched nothing, and may divide a text among the others in another way. */
+private String backReference(int digit) {
+    if (repeatsVaryingGroup) {
+        throw PgException.unsupported("a back reference after a group that repeats and whose length varies");
+    }
+    return (anyCase ? "(?iu:\\" : "(?:\\") + Character.toString(digit) + ")";
+}
+
+private static String literal(int c) {
         return "\\x{" + Integer.toHexString(c) + "}";
     }
 

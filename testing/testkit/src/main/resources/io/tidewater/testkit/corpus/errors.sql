@@ -112,3 +112,10 @@ SELECT pg_typeof(1 / (id - id)) FROM pairs
 SELECT ARRAY[id * 1e30, 'Infinity'::numeric]::int4[] FROM pairs
 SELECT percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY 1 / (id - id)) FROM pairs
 SELECT percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY 1 / (id - id)) FROM pairs
+SELECT id FROM pairs WHERE (ROW(count(*), 2)).f2 = 2
+SELECT id FROM pairs o WHERE id = (SELECT max(o.id))
+SELECT id, (SELECT max(o.id)) FROM pairs o
+SELECT sum((SELECT max(o.id))) FROM pairs o
+SELECT (SELECT max(o.id)) FROM pairs o GROUP BY 1
+SELECT a IS NOT NULL FROM pairs GROUP BY ROLLUP (a IS NULL)
+SELECT (a, b) = (SELECT a, b FROM pairs) FROM pairs
