@@ -1,5 +1,11 @@
 package io.tidewater.dialect;
 
+import io.tidewater.base.Environment;
+
+import java.time.temporal.ChronoUnit;
+import io.tidewater.dialect.function.TimeFunctions;
+import java.time.Instant;
+
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.collation.Leaders;
 import io.tidewater.dialect.function.CollatedFunctions;
@@ -38,8 +44,12 @@ public final class Engine {
                         (index, carried) ->
                                 Carriers.read(carried, export.parameters().get(index)),
                         values -> call(export, values)));
-        return Stream.concat(exported, Stream.of(leadingKey())).toList();
-    }
+        return Stream.concat(exported, Stream.of(leadingKey(), clock())).toList(); }
+
+private static JavaFunction clock() {
+    return new JavaFunction(TimeFunctions.CLOCK_FUNCTION, List.of(Carrier.DOUBLE), Carrier.BIGINT, (_, carried) -> carried,
+            _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now()));
+}
 
     /** The rows of a chunk that share the reading of its last argument compete with each other. */
     private static JavaFunction leadingKey() {

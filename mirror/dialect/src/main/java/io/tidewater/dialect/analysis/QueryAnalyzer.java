@@ -143,7 +143,7 @@ final class QueryAnalyzer {
 
     private Input combine(Query.Combination combination, Scope scope) {
         Rows left = analyze(combination.left(), scope);
-        Rows right = analyze(combination.right(), scope);
+Rows right = analyze(combination.right(), scope);
         SetOperator operator = combination.operator();
         List<Slot> slots = commonSlots(operator.name(), List.of(left.values(), right.values()));
         if (operator != SetOperator.UNION) {

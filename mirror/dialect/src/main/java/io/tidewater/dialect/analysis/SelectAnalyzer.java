@@ -95,8 +95,13 @@ private final Map<Integer, Node> written = new HashMap<>();
         rewrite(from.knownOrder()::inWindows);
     }
 
-if (select.distinct()) {
-            removeDuplicates();
+if (needed().anyMatch(WindowFolds::isNeededBy)) {
+    var folds = new WindowFolds(functions, from, where, needed().toList());
+    rewrite(folds::rewrite);
+    from = folds.rows();
+    where = List.of();
+}
+if (select.distinct()) { removeDuplicates();
         }
         return finish();
     }

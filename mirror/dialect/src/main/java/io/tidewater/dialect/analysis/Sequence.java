@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.function.FloatAggregates;
+
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
 record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
     static final Sequence NONE = new Sequence(List.of(), List.of(), false);
 
-    private static final Set<String> COLLECTING = Set.of("list", "string_agg");
+    private static final Set<String> COLLECTING = Set.of("list", "string_agg", FloatAggregates.FOLD);
     private static final Set<String> IGNORING_PEERS = Set.of("row_number", "ntile", "lag", "lead", "first_value");
     private static final Set<String> PICKING = Set.of("last_value", "nth_value");
     private static final String ALL_ROWS = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE NO OTHERS";

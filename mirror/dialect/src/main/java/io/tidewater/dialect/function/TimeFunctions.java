@@ -1,5 +1,9 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.Operation;
+
+import io.tidewater.dialect.plan.Call;
+
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
@@ -14,14 +18,19 @@ import io.tidewater.pgwire.codec.Interval;
 import java.util.Optional;
 
 /** The clock, and making, comparing and formatting dates and times. */
-final class TimeFunctions {
+public final class TimeFunctions {
+/** The engine's function that reads the clock. Its random argument keeps rows from sharing a call. */
+public static final String CLOCK_FUNCTION = "pg_clock";
+
+private static final Operation CLOCK = Operation.sql("clock", "make_timestamp(" + CLOCK_FUNCTION + "(random()))").with(Operation.Trait.VOLATILE);
     private static final String TIMESTAMPS = "timestamp timestamptz";
 
     private TimeFunctions() {}
 
     static void define(FunctionTable table) {
         table.scalar("now current_timestamp transaction_timestamp()").by(_ -> new Expr.Clock(false));
-        table.scalar("statement_timestamp clock_timestamp()").by(_ -> new Expr.Clock(true));
+        table.scalar("statement_timestamp()").by(_ -> new Expr.Clock(true));
+table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
         table.scalar("current_date()").as("now()::date");
         table.scalar("localtimestamp()").as("now()::timestamp");
         table.scalar("localtime()").as("now()::time");

@@ -9,14 +9,14 @@ import io.tidewater.dialect.plan.Operation;
 import java.util.Set;
 
 /** Expressions that PostgreSQL computes without an error for any row, so that nobody can tell if some rows skip them. */
-final class Harmless {
+public final class Harmless {
     private static final Set<Operation> LOGIC =
             Set.of(Core.CASE, Core.COALESCE, Core.IS_NULL, Core.NOT, Core.AND, Core.OR, Core.IN);
     private static final Set<String> FORMS = Set.of("#print", "#rescale", "#sort_key", "#numeric_key");
 
     private Harmless() {}
 
-    static boolean cannotFail(Expr value) {
+    public static boolean cannotFail(Expr value) {
         return !value.contains(part -> part instanceof Call call && !isHarmless(call));
     }
 

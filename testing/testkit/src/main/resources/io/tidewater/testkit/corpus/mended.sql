@@ -74,3 +74,37 @@ SELECT id, (a, b) < (SELECT 3, 4), (a, b) <> (SELECT 3, 4 WHERE false) FROM pair
 SELECT ROW(1, 2) = ANY (ARRAY[ROW(1, 2)]), ROW(a, b) = ANY (ARRAY[ROW(b, a), ROW(NULL::int, 3)]), ROW(a, b) < ALL (ARRAY[ROW(b, a)]) FROM pairs
 SELECT p.id, q.id, p = q, p IS DISTINCT FROM q, p < q, p = ROW(q.id, q.b, q.a) FROM pairs p LEFT JOIN pairs q ON p.a >= q.id
 WITH RECURSIVE w(a, b, seen, path) AS (SELECT a, b, false, ARRAY[ROW(id, a)] FROM pairs UNION ALL SELECT p.a, p.b, ROW(p.id, p.a) = ANY (path), path || ROW(p.id, p.a) FROM pairs p, w WHERE p.id = w.b AND NOT seen) SELECT * FROM w
+
+-- Floats over windows are added in the window's order
+SELECT min(id) FROM (SELECT id, sum(0.1::float8) OVER (ORDER BY id) AS total FROM generate_series(1, 5000) id) t WHERE total >= 10
+SELECT sum((id * 0 + 0.1)::real) OVER (ORDER BY id) FROM generate_series(1, 5000) id ORDER BY id DESC LIMIT 1
+SELECT id, sum(weight / 7) OVER w, avg(weight / 7) OVER w, stddev(weight) OVER w, corr(weight, id) OVER w, count(*) OVER w FROM orders WINDOW w AS (PARTITION BY status ORDER BY id)
+SELECT id, sum(weight::real) FILTER (WHERE total > 100) OVER (ORDER BY id DESC ROWS UNBOUNDED PRECEDING), sum(weight / 3) OVER (PARTITION BY customer_id, status ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM orders
+SELECT id, avg(weight / 7) OVER (ORDER BY id RANGE BETWEEN 70 PRECEDING AND 2 PRECEDING), sum(weight / 7) OVER (ORDER BY id GROUPS BETWEEN 3 FOLLOWING AND 40 FOLLOWING) FROM orders
+SELECT id, sum(weight / 7) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) FROM orders
+SELECT customer_id, sum(sum(weight / 7 ORDER BY id)) OVER (ORDER BY customer_id), (SELECT count(*) FROM customers c WHERE c.id = o.customer_id) FROM orders o GROUP BY 1
+SELECT id, sum(weight / 7) OVER (ORDER BY id DESC) FROM orders LIMIT 3
+SELECT id, sum(weight / 7) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT * FROM orders ORDER BY total, id) o
+SELECT c.id, t.* FROM customers c, LATERAL (SELECT id, sum(weight / 7) OVER (ORDER BY id) FROM orders WHERE customer_id = c.id) t
+SELECT DISTINCT id / 5, sum(0.1::real) OVER (PARTITION BY id / 1000) FROM generate_series(1, 5000) id
+SELECT id, sum(f4) OVER (PARTITION BY id % 7 ORDER BY id), var_pop(f8) OVER (PARTITION BY id % 5 ORDER BY id) FROM edges WHERE NOT abs(f8) BETWEEN 1e100 AND 1.7976931348623157e308 AND NOT abs(f4) BETWEEN 1e30 AND 1e39
+
+-- The spread of many close floats
+SELECT round(stddev(1.7e9::float8 + id * 0.001::float8)::numeric, 5), round(corr(1.7e9::float8 + id * 0.001::float8, id % 900)::numeric, 5) FROM generate_series(1, 5000) id
+SELECT DISTINCT round(stddev(1.7e9::float8 + id * 0.001::float8) OVER ()::numeric, 5) FROM generate_series(1, 5000) id
+SELECT round(regr_slope(id * 3 + id % 7, 1.7e12::float8 + id)::numeric, 6), round(var_pop(id * 0 + 0.1::float8)::numeric, 20), variance(CASE WHEN id = 9 THEN 'inf'::float8 ELSE id END) FROM generate_series(1, 200000) id
+
+-- The clock moves
+SELECT count(DISTINCT clock_timestamp()) > 1, min(clock_timestamp()) > statement_timestamp() FROM generate_series(1, 50000)
+
+-- Forms that took hours, or had no end
+SELECT count(r.id) FROM generate_series(1, 300000) o(id) LEFT JOIN generate_series(1, 300000) r(id) ON r.id = o.id AND o.id > 99
+SELECT count(r.id), count(*) FROM generate_series(1, 300000) o(id) LEFT JOIN generate_series(1, 300000) r(id) ON r.id = o.id AND (o.id % 100 > 90 OR r.id % 50 > 40)
+SELECT count(o.id), count(r.id), count(*) FROM generate_series(1, 300000) o(id) FULL JOIN generate_series(9, 300009) r(id) ON r.id = o.id AND r.id % 50 > 40
+SELECT count(o.id), count(*) FROM generate_series(1, 300000) o(id) RIGHT JOIN generate_series(1, 300000) r(id) ON r.id = o.id AND o.id + r.id > 5000 AND ?::bool -- true
+SELECT p.*, q.* FROM pairs p FULL JOIN pairs q ON p.a = q.b AND (p.id > 4 OR q.id > 6) AND p.b IS NOT NULL
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT EXISTS (SELECT FROM r WHERE n = 5)
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r), s AS (SELECT n * n AS square FROM r) SELECT (SELECT square FROM s WHERE square BETWEEN 40 AND 50 LIMIT 1)
+SELECT count(*) FROM (SELECT 0 UNION SELECT 1 UNION SELECT 2 UNION SELECT 3 UNION SELECT 4 UNION SELECT 5 UNION SELECT 6 UNION SELECT 7 UNION SELECT 8 UNION SELECT 9 UNION SELECT 10 UNION SELECT 11 UNION SELECT 12 UNION SELECT 13 UNION SELECT 14 UNION SELECT 15 UNION SELECT 16 UNION SELECT 17 UNION SELECT 18 UNION SELECT 19 UNION SELECT 20 UNION SELECT 21 UNION SELECT 22 UNION SELECT 23 UNION SELECT 24 UNION SELECT 25 UNION SELECT 26 UNION SELECT 27 UNION SELECT 28 UNION SELECT 29 UNION SELECT 30 UNION SELECT 31 UNION SELECT 32 UNION SELECT 33 UNION SELECT 34 UNION SELECT 35) u
+WITH s0 AS (SELECT id FROM pairs), s1 AS (SELECT DISTINCT id FROM s0), s2 AS (SELECT DISTINCT id FROM s1), s3 AS (SELECT DISTINCT id FROM s2), s4 AS (SELECT DISTINCT id FROM s3), s5 AS (SELECT DISTINCT id FROM s4), s6 AS (SELECT DISTINCT id FROM s5), s7 AS (SELECT DISTINCT id FROM s6), s8 AS (SELECT DISTINCT id FROM s7), s9 AS (SELECT DISTINCT id FROM s8), s10 AS (SELECT DISTINCT id FROM s9), s11 AS (SELECT DISTINCT id FROM s10), s12 AS (SELECT DISTINCT id FROM s11), s13 AS (SELECT DISTINCT id FROM s12), s14 AS (SELECT DISTINCT id FROM s13), s15 AS (SELECT DISTINCT id FROM s14), s16 AS (SELECT DISTINCT id FROM s15), s17 AS (SELECT DISTINCT id FROM s16), s18 AS (SELECT DISTINCT id FROM s17), s19 AS (SELECT DISTINCT id FROM s18), s20 AS (SELECT DISTINCT id FROM s19), s21 AS (SELECT DISTINCT id FROM s20), s22 AS (SELECT DISTINCT id FROM s21), s23 AS (SELECT DISTINCT id FROM s22), s24 AS (SELECT DISTINCT id FROM s23), s25 AS (SELECT DISTINCT id FROM s24), s26 AS (SELECT DISTINCT id FROM s25), s27 AS (SELECT DISTINCT id FROM s26), s28 AS (SELECT DISTINCT id FROM s27), s29 AS (SELECT DISTINCT id FROM s28), s30 AS (SELECT DISTINCT id FROM s29), s31 AS (SELECT DISTINCT id FROM s30), s32 AS (SELECT DISTINCT id FROM s31), s33 AS (SELECT DISTINCT id FROM s32), s34 AS (SELECT DISTINCT id FROM s33), s35 AS (SELECT DISTINCT id FROM s34) SELECT count(*) FROM s35
+SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT max(id) FROM pairs))))))))))))))))))))))))))))))))
