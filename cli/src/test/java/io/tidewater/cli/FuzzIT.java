@@ -22,6 +22,7 @@ import org.postgresql.PGConnection;
 
 /** Generated queries get PostgreSQL's answers from a running cluster. {@code scripts/fuzz} runs other seeds. */
 class FuzzIT {
+    private static final String LOCALE = System.getProperty("fuzz.locale", "C");
     private static final Campaign CAMPAIGN = new Campaign(
             System.getProperty("fuzz.kind", "query"),
             Long.getLong("fuzz.seed", 0),
@@ -30,7 +31,7 @@ class FuzzIT {
 
     @Test
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
-        MirroredPostgres.with(folder, Samples::create, Samples::change, both -> {
+        MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
             knownCasesAgree(both);
             Report report = CAMPAIGN.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
             report.save(Path.of("target", "differential", "fuzz.txt"));
@@ -45,7 +46,7 @@ class FuzzIT {
     /** About one query in a million needs it, so each gets a server of its own. */
     private static Answer askVersion18(Probe probe) {
         try (var postgres = TestPostgres.start(18, "jit = off")) {
-            Corpus.createDatabase(postgres, "shop");
+            Corpus.createDatabase(postgres, "shop", LOCALE);
             try (Connection source = inText(postgres.connect("shop"))) {
                 Samples.create(source);
                 Samples.change(source);

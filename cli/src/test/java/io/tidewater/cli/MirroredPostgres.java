@@ -21,9 +21,13 @@ record MirroredPostgres(TestPostgres postgres, TestCluster cluster, String posit
     }
 
     static void with(Path folder, Step create, Step change, Use use) throws Exception {
+        with(folder, "C", create, change, use);
+    }
+
+    static void with(Path folder, String locale, Step create, Step change, Use use) throws Exception {
         // New statistics would change PostgreSQL's plans in mid-test, and with them its answers to a few idioms.
         try (var postgres = TestPostgres.start(15, "jit = off", "autovacuum = off")) {
-            Corpus.createDatabase(postgres, DATABASE);
+            Corpus.createDatabase(postgres, DATABASE, locale);
             try (Connection source = postgres.connect(DATABASE)) {
                 create.run(source);
                 try (var cluster =

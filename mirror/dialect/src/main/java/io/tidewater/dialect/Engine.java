@@ -1,21 +1,19 @@
 package io.tidewater.dialect;
 
 import io.tidewater.base.Environment;
-
-import java.time.temporal.ChronoUnit;
-import io.tidewater.dialect.function.TimeFunctions;
-import java.time.Instant;
-
 import io.tidewater.dialect.JavaFunction.Carrier;
 import io.tidewater.dialect.collation.Leaders;
 import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.function.FunctionTable;
+import io.tidewater.dialect.function.TimeFunctions;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.render.LeadingKeys;
 import io.tidewater.pgwire.PgException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,12 +42,17 @@ public final class Engine {
                         (index, carried) ->
                                 Carriers.read(carried, export.parameters().get(index)),
                         values -> call(export, values)));
-        return Stream.concat(exported, Stream.of(leadingKey(), clock())).toList(); }
+        return Stream.concat(exported, Stream.of(leadingKey(), clock())).toList();
+    }
 
-private static JavaFunction clock() {
-    return new JavaFunction(TimeFunctions.CLOCK_FUNCTION, List.of(Carrier.DOUBLE), Carrier.BIGINT, (_, carried) -> carried,
-            _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now()));
-}
+    private static JavaFunction clock() {
+        return new JavaFunction(
+                TimeFunctions.CLOCK_FUNCTION,
+                List.of(Carrier.DOUBLE),
+                Carrier.BIGINT,
+                (_, carried) -> carried,
+                _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Environment.SYSTEM.now()));
+    }
 
     /** The rows of a chunk that share the reading of its last argument compete with each other. */
     private static JavaFunction leadingKey() {

@@ -2,6 +2,7 @@ package io.tidewater.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.testkit.TestPostgres;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
@@ -170,6 +172,58 @@ class DifferentialTest {
         Verdicts verdicts = compare("scalars", queries, zone, 0);
 
         assertThat(verdicts.same()).as("%s", verdicts.refused()).isEqualTo(queries.size());
+    }
+
+    @Test
+    void whatWasOnceWrongStaysMended() throws SQLException {
+        List<Probe> queries = Corpus.queries("mended");
+
+        Verdicts verdicts = compare("mended", queries, "UTC", 0);
+
+        assertThat(verdicts.same()).as("%s", verdicts.refused()).isEqualTo(queries.size());
+    }
+
+    @Test
+    void everyAbbreviationOfAZoneMeansWhatItDoesInPostgres() throws SQLException {
+        var names = (Answer.Table) Answer.of(postgres, Probe.of("SELECT lower(abbrev) FROM pg_timezone_abbrevs"));
+        List<Probe> queries = names.rows().stream()
+                .map(name -> Probe.of("""
+                    SELECT at AT TIME ZONE '%1$s', at::timestamp AT TIME ZONE '%1$s', timestamptz '2008-07-01 12:00 %1$s'
+                    FROM generate_series(timestamptz '1985-01-15', '2025-01-01', '5 months') at""".formatted(name.getFirst())))
+                .toList();
+
+        assertThat(compare("abbreviations", queries, "UTC", 0).same())
+                .isGreaterThan(190)
+                .isEqualTo(queries.size());
+    }
+
+    /** An overload that the table lacked would be blamed on the query, or would let its literals be read for another. */
+    @Test
+    void everyOverloadOfAKnownFunctionIsTypedAlikeOrRefused() {
+        var forms = (Answer.Table) Answer.of(postgres, Probe.of("""
+            SELECT name, CASE WHEN infix THEN 'SELECT ' || array_to_string(arguments, ' ' || name || ' ')
+                ELSE format('SELECT %I(%s)', name, array_to_string(arguments, ', ')) END
+            FROM (SELECT proname, proargtypes::oid[], false FROM pg_proc WHERE prokind <> 'w'
+                UNION ALL SELECT oprname, ARRAY[oprleft, oprright], true FROM pg_operator WHERE oprleft <> 0) f(name, types, infix),
+              generate_series(0, least(2 ^ cardinality(types), 16)::int - 1) untyped,
+              LATERAL (SELECT array_agg(CASE WHEN untyped >> n::int - 1 & 1 = 1 THEN 'NULL' ELSE 'NULL::' || quote_ident(typname) END ORDER BY n)
+                AS arguments, bool_or(typtype = 'p') AS generic FROM unnest(types) WITH ORDINALITY u(id, n) JOIN pg_type t ON t.oid = id) a
+            WHERE NOT generic AND name !~ '_to_record|^(to_regclass|extract|position)$'"""));
+        List<String> differences = new ArrayList<>();
+        for (List<String> form : forms.rows()) {
+            String sql = form.getLast();
+            if (!FunctionTable.overloads(form.getFirst()).isEmpty()
+                    && Answer.of(postgres, Probe.of(sql)) instanceof Answer.Table theirs) {
+                String ours = DuckDbMirror.typeOrState(sql);
+                if (!ours.equals("0A000")
+                        && !ours.equals(theirs.columns().getFirst().type())) {
+                    differences.add(sql + ": " + ours);
+                }
+            }
+        }
+
+        assertThat(forms.rows()).hasSizeGreaterThan(1000);
+        assertThat(differences).isEmpty();
     }
 
     @Test

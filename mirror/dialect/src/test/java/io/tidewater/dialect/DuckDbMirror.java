@@ -117,6 +117,18 @@ final class DuckDbMirror implements AutoCloseable {
         }
     }
 
+    /** The type of a query without tables, or the SQLSTATE that it fails with. */
+    static String typeOrState(String sql) {
+        try {
+            return typeName(Translator.translate(sql, List.of(), ZoneOffset.UTC, (_, _) -> Optional.empty())
+                    .columns()
+                    .getFirst()
+                    .type());
+        } catch (PgException e) {
+            return e.state().code();
+        }
+    }
+
     private static String typeName(SqlType type) {
         return (type.scalar().equals(type) ? "" : "_")
                 + type.scalar().identity().typeName();

@@ -152,22 +152,24 @@ final class Aggregation {
     }
 
     private void requireUnchanged(Expr inSubquery) {
-    for (Expr part : inSubquery.parts()) {
-        if (part instanceof Slot slot && inputs.contains(slot) && !keepsSlot(slot)) {
+        for (Expr part : inSubquery.parts()) {
+            if (part instanceof Slot slot && inputs.contains(slot) && !keepsSlot(slot)) {
 
-throw PgException.unsupported("a subquery that uses a column of a grouping set");
+                throw PgException.unsupported("a subquery that uses a column of a grouping set");
             }
         }
     }
 
-/** A column that is decoded from its slot is grouped by its value, and a subquery decodes it again. */
-private boolean keepsSlot(Slot slot) {
-    boolean decoded = !grouped.containsKey(slot) && from.names().owner(slot).stream()
-            .flatMap(table -> table.columns().stream())
-            .anyMatch(column -> grouped.containsKey(column.value()) && column.value().slots().contains(slot));
-    if (decoded && oneSet && !keys.containsKey(slot)) {
-        share(slot, slot);
+    /** A column that is decoded from its slot is grouped by its value, and a subquery decodes it again. */
+    private boolean keepsSlot(Slot slot) {
+        boolean decoded = !grouped.containsKey(slot)
+                && from.names().owner(slot).stream()
+                        .flatMap(table -> table.columns().stream())
+                        .anyMatch(column -> grouped.containsKey(column.value())
+                                && column.value().slots().contains(slot));
+        if (decoded && oneSet && !keys.containsKey(slot)) {
+            share(slot, slot);
+        }
+        return decoded ? oneSet : rewrite(slot).equals(slot);
     }
-    return decoded ? oneSet : rewrite(slot).equals(slot);
-}
 }

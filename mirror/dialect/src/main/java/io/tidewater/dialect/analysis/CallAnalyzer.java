@@ -1,7 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.type.Kind;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.CatalogFunction;
@@ -18,6 +16,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -26,7 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,8 +83,9 @@ final class CallAnalyzer {
         Expr filter = clauses.filter() == null
                 ? Core.TRUE
                 : expressions.condition(expressions.analyze(clauses.filter()), "FILTER");
-        List<Expr> inputs = Lists.newArrayList(Iterables.concat(arguments, List.of(filter), Lists.transform(order, SortKey::value)));
-for (Expr input : inputs) {
+        List<Expr> inputs = Lists.newArrayList(
+                Iterables.concat(arguments, List.of(filter), Lists.transform(order, SortKey::value)));
+        for (Expr input : inputs) {
             ExpressionAnalyzer.refuseSets(input, "the arguments of " + name);
             ExpressionAnalyzer.refuseWindows(input, "the arguments of " + name);
             if (clauses.over() == null) {
@@ -126,21 +125,23 @@ for (Expr input : inputs) {
             resolved = substitute(name, arguments, window).orElse(resolved);
         }
         Scope owner = window == null ? expressions.scope.ownerOfAggregate(inputs) : expressions.scope;
-    List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
-            ? owner.order()
-            : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
-    Expr result = resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
-    return window == null ? expressions.aggregateOf(owner, result) : result;
-}
+        List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
+                ? owner.order()
+                : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+        Expr result = resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
+        return window == null ? expressions.aggregateOf(owner, result) : result;
+    }
 
-/** A definition may ignore an argument, but a set in it still decides how many rows there are. */
-private Expr keepingRows(Expr result, List<Expr> arguments) {
-    return expressions.scope.arguments() != null || Core.returnsSet(result)
-            ? result
-            : arguments.stream().filter(Core::returnsSet).reduce(result, (kept, ignored) -> Core.after(ignored, kept));
-}
+    /** A definition may ignore an argument, but a set in it still decides how many rows there are. */
+    private Expr keepingRows(Expr result, List<Expr> arguments) {
+        return expressions.scope.arguments() != null || Core.returnsSet(result)
+                ? result
+                : arguments.stream()
+                        .filter(Core::returnsSet)
+                        .reduce(result, (kept, ignored) -> Core.after(ignored, kept));
+    }
 
-/** A function with the same answer, for one that the engine gets wrong over this window. */
+    /** A function with the same answer, for one that the engine gets wrong over this window. */
     private Optional<Functions.Resolved> substitute(String name, List<Expr> arguments, Aggregate.Window window) {
         if (name.equals("dense_rank") && window.order().isEmpty()) {
             // It reads stray memory, which ends the process.
@@ -196,12 +197,16 @@ private Expr keepingRows(Expr result, List<Expr> arguments) {
                         arguments.size() == 2
                                 ? Choices.nullIf(functions, arguments.getFirst(), arguments.getLast())
                                 : null;
-                    case "grouping" -> expressions.aggregateOf(
- expressions.scope.ownerOfAggregate(arguments),
- new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
-case "pg_typeof" -> arguments.size() == 1 && arguments.getFirst().type().is(Kind.UNKNOWN) && arguments.getFirst() instanceof Expr.Constant
- ? new Expr.Constant((long) SqlType.UNKNOWN.oid(), SqlType.of(Kind.REGTYPE))
- : null;
+                    case "grouping" ->
+                        expressions.aggregateOf(
+                                expressions.scope.ownerOfAggregate(arguments),
+                                new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
+                    case "pg_typeof" ->
+                        arguments.size() == 1
+                                        && arguments.getFirst().type().is(Kind.UNKNOWN)
+                                        && arguments.getFirst() instanceof Expr.Constant
+                                ? new Expr.Constant((long) SqlType.UNKNOWN.oid(), SqlType.of(Kind.REGTYPE))
+                                : null;
                     default ->
                         arguments.size() == 1 && CASTS.contains(name)
                                 ? Casts.explicit(functions, arguments.getFirst(), SqlType.parse(name))

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.Optional;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
@@ -22,11 +20,13 @@ import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.SqlState;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -48,46 +48,46 @@ final class ExpressionAnalyzer {
     private final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
 
     private final List<Expr> aggregates = new ArrayList<>();
-private final Function<Node, Optional<Expr>> groupKeys;
+    private final Function<Node, Optional<Expr>> groupKeys;
 
-ExpressionAnalyzer(Analysis analysis, Scope scope) {
-    this(analysis, scope, _ -> Optional.empty());
-}
-
-/** @param groupKeys gives what stands for an expression that the query groups by */
-ExpressionAnalyzer(Analysis analysis, Scope scope, Function<Node, Optional<Expr>> groupKeys) {
-    this.analysis = analysis;
-    this.functions = analysis.functions;
-    this.scope = scope;
-    this.groupKeys = groupKeys;
-}
-
-/** One for a clause whose calls of volatile aggregates are those of the select list. */
-ExpressionAnalyzer again() {
-    return new ExpressionAnalyzer(analysis, scope, groupKeys);
-}
-
-/** PostgreSQL computes constants while it plans, and so fails on one even if no row would have come to it. */
-Expr analyze(Node node) {
-    int before = aggregates.size();
-    Expr value = groupKeys.apply(node).orElseGet(() -> planned(meaning(node)));
-    // An aggregate whose value is not needed still makes one row of many.
-    return aggregates.size() > before && scope.arguments() == null && !Aggregation.isNeededBy(value)
-            ? Core.after(aggregates.getLast(), value)
-            : value;
-}
-
-/** A call of an aggregate, as this scope sees it. */
-@SuppressWarnings("ReferenceEquality") // Two levels may have equal names.
-Expr aggregateOf(Scope owner, Expr call) {
-    if (owner != scope) {
-        return owner.lift(call);
+    ExpressionAnalyzer(Analysis analysis, Scope scope) {
+        this(analysis, scope, _ -> Optional.empty());
     }
-    aggregates.add(call);
-    return call;
-}
 
-private Expr planned(Expr value) {
+    /** @param groupKeys gives what stands for an expression that the query groups by */
+    ExpressionAnalyzer(Analysis analysis, Scope scope, Function<Node, Optional<Expr>> groupKeys) {
+        this.analysis = analysis;
+        this.functions = analysis.functions;
+        this.scope = scope;
+        this.groupKeys = groupKeys;
+    }
+
+    /** One for a clause whose calls of volatile aggregates are those of the select list. */
+    ExpressionAnalyzer again() {
+        return new ExpressionAnalyzer(analysis, scope, groupKeys);
+    }
+
+    /** PostgreSQL computes constants while it plans, and so fails on one even if no row would have come to it. */
+    Expr analyze(Node node) {
+        int before = aggregates.size();
+        Expr value = groupKeys.apply(node).orElseGet(() -> planned(meaning(node)));
+        // An aggregate whose value is not needed still makes one row of many.
+        return aggregates.size() > before && scope.arguments() == null && !Aggregation.isNeededBy(value)
+                ? Core.after(aggregates.getLast(), value)
+                : value;
+    }
+
+    /** A call of an aggregate, as this scope sees it. */
+    @SuppressWarnings("ReferenceEquality") // Two levels may have equal names.
+    Expr aggregateOf(Scope owner, Expr call) {
+        if (owner != scope) {
+            return owner.lift(call);
+        }
+        aggregates.add(call);
+        return call;
+    }
+
+    Expr planned(Expr value) {
         return scope.arguments() == null && analysis.isReachable() ? computed(value) : value;
     }
 
@@ -97,7 +97,8 @@ private Expr planned(Expr value) {
         } catch (PgException e) {
             boolean arithmetic =
                     e.state() == SqlState.DIVISION_BY_ZERO || e.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
-            if (arithmetic || !mayDependOnSettings(value)) {
+            boolean ofMoney = value.contains(part -> part.type().identity() == PrintedType.MONEY);
+            if (!ofMoney && (arithmetic || !mayDependOnSettings(value))) {
                 throw e;
             }
             return value;
@@ -183,11 +184,11 @@ private Expr planned(Expr value) {
     /** An expression in a clause that sees one row at a time. */
     Expr perRow(Node node, String clause) {
         Expr value = analyze(node);
-if (scope.arguments() != null && value.contains(Aggregate.class::isInstance)) {
-    throw PgException.unsupported("an aggregate in an argument of a function that reads the catalog")
-            .withHint("Compute the aggregate in a subquery.");
-}
-refuseAggregates(value, clause);
+        if (scope.arguments() != null && value.contains(Aggregate.class::isInstance)) {
+            throw PgException.unsupported("an aggregate in an argument of a function that reads the catalog")
+                    .withHint("Compute the aggregate in a subquery.");
+        }
+        refuseAggregates(value, clause);
         refuseSets(value, clause);
         return value;
     }
@@ -210,18 +211,21 @@ refuseAggregates(value, clause);
             return fields(row);
         }
         Expr value = analyze(node);
-        
-        return List.of(new NamedValue(
-                Objects.requireNonNullElseGet(target.alias(), () -> new ColumnNames(this).of(node)), value, modifier(node))); }
 
-/** PostgreSQL's {@code atttypmod}. */
-int modifier(Node node) {
-    return switch (node) {
-        case Node.Name name -> scope.column(name).modifier();
-        case Node.Cast cast -> CastAnalyzer.modifier(cast.type());
-        default -> -1;
-    };
-}
+        return List.of(new NamedValue(
+                Objects.requireNonNullElseGet(target.alias(), () -> new ColumnNames(this).of(node)),
+                value,
+                modifier(node)));
+    }
+
+    /** PostgreSQL's {@code atttypmod}. */
+    int modifier(Node node) {
+        return switch (node) {
+            case Node.Name name -> scope.column(name).modifier();
+            case Node.Cast cast -> CastAnalyzer.modifier(cast.type());
+            default -> -1;
+        };
+    }
 
     Rows rows(Query query) {
         return analysis.queries.analyze(query, scope).known(functions);
@@ -232,16 +236,20 @@ int modifier(Node node) {
         return Objects.requireNonNull(subqueryNames.get(query));
     }
 
-/** Those of a table's whole row are selected by their aliases. */
-private List<NamedValue> fields(Node node) {
-    Expr row = analyze(node);
-    List<String> table = switch (node) {
-        case Node.Star star -> star.qualifier();
-        case Node.Name name when scope.isTable(name) -> name.parts();
-        default -> List.of();
-    };
-    return table.isEmpty() || !row.type().is(Kind.RECORD) || scope.table(table).scalar() ? fields(row) : scope.table(table).columns();
-}
+    /** Those of a table's whole row are selected by their aliases. */
+    private List<NamedValue> fields(Node node) {
+        Expr row = analyze(node);
+        List<String> table = switch (node) {
+            case Node.Star star -> star.qualifier();
+            case Node.Name name when scope.isTable(name) -> name.parts();
+            default -> List.of();
+        };
+        return table.isEmpty()
+                        || !row.type().is(Kind.RECORD)
+                        || scope.table(table).scalar()
+                ? fields(row)
+                : scope.table(table).columns();
+    }
 
     static List<NamedValue> fields(Expr row) {
         if (!row.type().is(Kind.RECORD)) {

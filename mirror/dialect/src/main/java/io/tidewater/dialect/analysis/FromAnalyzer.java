@@ -1,9 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.function.Predicate;
-
-import io.tidewater.dialect.plan.SortKey;
-
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.function.ArrayFunctions;
@@ -19,6 +15,7 @@ import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Source;
@@ -32,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +121,13 @@ final class FromAnalyzer {
         FromNamespace.Table visible = named.names().tables().getFirst();
         String schema = bound.map(it -> it.then().schema()).orElse(relation.schema());
         return named.under(FromNamespace.of(new FromNamespace.Table(
-                source.alias() == null ? schema : "", visible.name(), visible.columns(), key, false, false, NamedValue.names(columns))));
+                source.alias() == null ? schema : "",
+                visible.name(),
+                visible.columns(),
+                key,
+                false,
+                false,
+                NamedValue.names(columns))));
     }
 
     private Input sampled(Source.Sampled source) {
@@ -211,8 +215,14 @@ final class FromAnalyzer {
                         : Rows.of(Plan.Values.ONE_ROW, List.of(), columns).asInput(functions),
                 name,
                 source.alias());
-        return rows.under(
-                FromNamespace.of(new FromNamespace.Table("", name, rows.names().columns(), List.of(), false, scalar, NamedValue.names(rows.names().columns()))));
+        return rows.under(FromNamespace.of(new FromNamespace.Table(
+                "",
+                name,
+                rows.names().columns(),
+                List.of(),
+                false,
+                scalar,
+                NamedValue.names(rows.names().columns()))));
     }
 
     /** The members of JSON objects, as the columns of a definition list. */
@@ -255,24 +265,26 @@ final class FromAnalyzer {
     }
 
     /** A series of integers streams, however long it is. */
-private Input single(NamedValue column) {
-    List<Expr> bounds = ArrayFunctions.integerSeries(column.value());
-    if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
-        return Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(column)).asInput(functions);
+    private Input single(NamedValue column) {
+        List<Expr> bounds = ArrayFunctions.integerSeries(column.value());
+        if (bounds.isEmpty() || !bounds.stream().allMatch(Expr::isKnownEarly)) {
+            return Rows.of(Plan.Values.ONE_ROW, List.of(), List.of(column)).asInput(functions);
+        }
+        var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
+        Expr step = bounds.getLast();
+        SortKey order = step.constant() instanceof Long fixed
+                ? new SortKey(series.slot(), fixed < 0, false)
+                : SortKey.ascending(
+                        functions.inline("CASE WHEN $2 > 0 THEN $1 ELSE ~ $1 END", List.of(series.slot(), step)));
+        return new Rows(
+                        Plan.Select.of(series, List.of(), List.of()),
+                        List.of(column.with(Casts.explicit(
+                                functions, series.slot(), column.value().type()))),
+                        Sequence.by(List.of(order)))
+                .asInput(functions);
     }
-    var series = new Plan.Series(new Slot(SqlType.INT8), bounds);
-    Expr step = bounds.getLast();
-    SortKey order = step.constant() instanceof Long fixed
-            ? new SortKey(series.slot(), fixed < 0, false)
-            : SortKey.ascending(functions.inline("CASE WHEN $2 > 0 THEN $1 ELSE ~ $1 END", List.of(series.slot(), step)));
-    return new Rows(
-                    Plan.Select.of(series, List.of(), List.of()),
-                    List.of(column.with(Casts.explicit(functions, series.slot(), column.value().type()))),
-                    Sequence.by(List.of(order)))
-            .asInput(functions);
-}
 
-private Input join(Source.Join join, FromNamespace before) {
+    private Input join(Source.Join join, FromNamespace before) {
         Input left = item(join.left(), before);
         Input right = item(join.right(), before.plus(left.names()));
         FromNamespace both = left.names().plus(right.names());
@@ -323,8 +335,7 @@ private Input join(Source.Join join, FromNamespace before) {
     }
 
     private static boolean uses(Expr value, Plan side) {
-        return !Collections.disjoint(
-                Plan.slotsReadBy(List.of(value)), side.slots());
+        return !Collections.disjoint(Plan.slotsReadBy(List.of(value)), side.slots());
     }
 
     private static Plan filtered(Plan rows, List<Expr> conditions) {
@@ -351,17 +362,25 @@ private Input join(Source.Join join, FromNamespace before) {
             List<Expr> both = List.of(first.value(), second.value());
             on.add(Comparisons.compare(functions, Comparison.EQUAL, first.value(), second.value()));
             SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
-            int modifier = first.modifier() == second.modifier() && first.value().type().plain().equals(second.value().type().plain()) ? first.modifier() : -1;
- Predicate<NamedValue> needsCast = side -> side.modifier() != modifier || !side.value().type().plain().equals(common);
- // An inner join shows the side that needs no cast, whose equal value may print otherwise.
- boolean fromRight = type == JoinType.RIGHT || (type == JoinType.INNER && needsCast.test(first) && !needsCast.test(second));
- Expr merged = type == JoinType.FULL
-        ? Choices.coalesce(functions, both)
-        : Casts.explicit(functions, fromRight ? second.value() : first.value(), common);
- columns.add(new NamedValue(name, merged, modifier));
-}
+            int modifier = first.modifier() == second.modifier()
+                            && first.value()
+                                    .type()
+                                    .plain()
+                                    .equals(second.value().type().plain())
+                    ? first.modifier()
+                    : -1;
+            Predicate<NamedValue> needsCast = side ->
+                    side.modifier() != modifier || !side.value().type().plain().equals(common);
+            // An inner join shows the side that needs no cast, whose equal value may print otherwise.
+            boolean fromRight = type == JoinType.RIGHT
+                    || (type == JoinType.INNER && needsCast.test(first) && !needsCast.test(second));
+            Expr merged = type == JoinType.FULL
+                    ? Choices.coalesce(functions, both)
+                    : Casts.explicit(functions, fromRight ? second.value() : first.value(), common);
+            columns.add(new NamedValue(name, merged, modifier));
+        }
 
-Stream.concat(left.columns().stream(), right.columns().stream())
+        Stream.concat(left.columns().stream(), right.columns().stream())
                 .filter(column -> !names.contains(column.name()))
                 .forEach(columns::add);
         return columns;

@@ -22,9 +22,16 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
      * @param key the values that decide all the others; empty if none are known to
      * @param padded whether an outer join may put nulls in place of its row
      * @param scalar whether its name alone means its one column, as a function's does
- * @param fields the names in its whole row, which for a table or view no alias changes
- */
-    record Table(String schema, String name, List<NamedValue> columns, List<Expr> key, boolean padded, boolean scalar, List<String> fields) {
+     * @param fields the names in its whole row, which for a table or view no alias changes
+     */
+    record Table(
+            String schema,
+            String name,
+            List<NamedValue> columns,
+            List<Expr> key,
+            boolean padded,
+            boolean scalar,
+            List<String> fields) {
         /** What the table's name means as a value. */
         Expr row() {
             if (scalar) {
@@ -33,9 +40,7 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
             if (columns.isEmpty() || (padded && key.isEmpty())) {
                 throw PgException.unsupported("a whole-row reference to \"" + name + "\"");
             }
-            Expr row = Core.row(
-                    fields,
-                    columns.stream().map(NamedValue::value).toList());
+            Expr row = Core.row(fields, columns.stream().map(NamedValue::value).toList());
             return padded ? Core.ifPresent(key.getFirst(), row) : row;
         }
     }
@@ -63,7 +68,8 @@ record FromNamespace(List<Table> tables, List<NamedValue> columns) {
     FromNamespace padded() {
         return new FromNamespace(
                 tables.stream()
-                        .map(table -> new Table(table.schema, table.name, table.columns, table.key, true, table.scalar, table.fields))
+                        .map(table -> new Table(
+                                table.schema, table.name, table.columns, table.key, true, table.scalar, table.fields))
                         .toList(),
                 columns);
     }

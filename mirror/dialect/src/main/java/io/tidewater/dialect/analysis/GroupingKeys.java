@@ -3,9 +3,9 @@ package io.tidewater.dialect.analysis;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;
-import io.tidewater.dialect.syntax.Node;
 import java.util.Optional;
 
 /**

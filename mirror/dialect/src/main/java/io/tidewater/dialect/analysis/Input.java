@@ -1,13 +1,12 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.stream.Stream;
-
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Rows to select from.
@@ -26,13 +25,13 @@ record Input(Plan plan, FromNamespace names, List<SortKey> order, Sequence seque
         return new Input(plan, others, order, sequence);
     }
 
-/** The rows that meet the conditions, with further slots. */
-Input beside(List<Expr> where, List<Plan.Projection> more) {
-    List<Plan.Projection> outputs = Stream.concat(
-                    plan.slots().stream().map(slot -> new Plan.Projection(slot, slot)), more.stream())
-            .toList();
-    return new Input(Plan.Select.of(plan, where, outputs), names, order, sequence);
-}
+    /** The rows that meet the conditions, with further slots. */
+    Input beside(List<Expr> where, List<Plan.Projection> more) {
+        List<Plan.Projection> outputs = Stream.concat(
+                        plan.slots().stream().map(slot -> new Plan.Projection(slot, slot)), more.stream())
+                .toList();
+        return new Input(Plan.Select.of(plan, where, outputs), names, order, sequence);
+    }
 
     /** All that is known of the rows' order. */
     Sequence knownOrder() {

@@ -20,9 +20,9 @@ record NamedValue(String name, Expr value, int modifier) {
         return new NamedValue(name, other, modifier);
     }
 
-static List<String> names(List<NamedValue> columns) {
-    return columns.stream().map(NamedValue::name).toList();
-}
+    static List<String> names(List<NamedValue> columns) {
+        return columns.stream().map(NamedValue::name).toList();
+    }
 
     /** The columns with the first of them renamed. */
     static List<NamedValue> rename(String table, List<NamedValue> columns, List<String> names) {

@@ -40,9 +40,11 @@ final class PredicateAnalyzer {
         List<Node> operands = operator.operands();
         if (operands.size() == 2 && operands.stream().allMatch(Node.Row.class::isInstance)) {
             return apply(operator.symbol(), row(operands.getFirst()), row(operands.getLast()));
-} else if (operands.size() == 2 && operands.getFirst() instanceof Node.Row && operands.getLast() instanceof Node.Subquery(Query query)) {
-    return withOnlyRow(operator.symbol(), row(operands.getFirst()), query);
-}
+        } else if (operands.size() == 2
+                && operands.getFirst() instanceof Node.Row
+                && operands.getLast() instanceof Node.Subquery(Query query)) {
+            return withOnlyRow(operator.symbol(), row(operands.getFirst()), query);
+        }
         List<Expr> values = expressions.all(operands);
         try {
             return values.size() == 2
@@ -79,25 +81,29 @@ final class PredicateAnalyzer {
     }
 
     Expr isDistinct(Node.IsDistinct test) {
-if (!(test.left() instanceof Node.Row && test.right() instanceof Node.Row)) {
-    return Comparisons.isDistinct(functions, expressions.analyze(test.left()), expressions.analyze(test.right()));
-}
+        if (!(test.left() instanceof Node.Row && test.right() instanceof Node.Row)) {
+            return Comparisons.isDistinct(
+                    functions, expressions.analyze(test.left()), expressions.analyze(test.right()));
+        }
 
-return Core.or(pairwise(
+        return Core.or(pairwise(
                 row(test.left()), row(test.right()), (left, right) -> Comparisons.isDistinct(functions, left, right)));
     }
 
     Expr inList(Node.InList test) {
         if (test.value() instanceof Node.Row && !test.list().stream().allMatch(Node.Row.class::isInstance)) {
-    return Core.or(test.list().stream().map(each -> operator(new Node.Operator("=", List.of(test.value(), each), 0))).toList());
-}
-List<Expr> value = row(test.value());
-if (!(test.value() instanceof Node.Row)) {
+            return Core.or(test.list().stream()
+                    .map(each -> operator(new Node.Operator("=", List.of(test.value(), each), 0)))
+                    .toList());
+        }
+        List<Expr> value = row(test.value());
+        if (!(test.value() instanceof Node.Row)) {
 
-return Comparisons.among(
+            return Comparisons.among(
                     functions,
                     test.list().size() > 1 ? Choices.once(value.getFirst()) : value.getFirst(),
-                    expressions.all(test.list()));
+                    expressions.all(test.list()),
+                    expressions::planned);
         }
         return Core.or(test.list().stream()
                 .map(candidate -> apply("=", value, row(candidate)))
@@ -108,8 +114,9 @@ return Comparisons.among(
     Expr quantified(Node.Quantified test) {
         Optional<Comparison> comparison =
                 Comparison.of(test.operator()).map(found -> test.all() ? found.negated() : found);
-        List<Expr> value = test.set() instanceof Node.Subquery ? row(test.value()) : List.of(expressions.analyze(test.value()));
-Function<List<Expr>, Expr> decisive = other -> {
+        List<Expr> value =
+                test.set() instanceof Node.Subquery ? row(test.value()) : List.of(expressions.analyze(test.value()));
+        Function<List<Expr>, Expr> decisive = other -> {
             Expr holds = expressions.condition(apply(test.operator(), value, other), "ANY/ALL");
             return test.all() ? Core.not(holds) : holds;
         };
@@ -167,20 +174,24 @@ Function<List<Expr>, Expr> decisive = other -> {
     }
 
     /** Compares a row with that of a subquery, which is unknown if that has none. */
-private Expr withOnlyRow(String symbol, List<Expr> value, Query query) {
-    Input rows = expressions.rows(query).asInput(functions);
-    Expr holds = apply(symbol, value, rows.names().columns().stream().map(NamedValue::value).toList());
-    refuseAggregates(holds);
-    return Expr.Subquery.of(Form.SCALAR, Plan.Select.of(rows.plan(), List.of(), List.of(Plan.Projection.of(holds))));
-}
-
-private static void refuseAggregates(Expr inSubquery) {
-    if (inSubquery.contains(Aggregate.class::isInstance) || Core.returnsSet(inSubquery)) {
-        throw PgException.unsupported("comparing an aggregate or a set with a subquery in this way");
+    private Expr withOnlyRow(String symbol, List<Expr> value, Query query) {
+        Input rows = expressions.rows(query).asInput(functions);
+        Expr holds = apply(
+                symbol,
+                value,
+                rows.names().columns().stream().map(NamedValue::value).toList());
+        refuseAggregates(holds);
+        return Expr.Subquery.of(
+                Form.SCALAR, Plan.Select.of(rows.plan(), List.of(), List.of(Plan.Projection.of(holds))));
     }
-}
 
-private Expr apply(String symbol, Expr left, Expr right) {
+    private static void refuseAggregates(Expr inSubquery) {
+        if (inSubquery.contains(Aggregate.class::isInstance) || Core.returnsSet(inSubquery)) {
+            throw PgException.unsupported("comparing an aggregate or a set with a subquery in this way");
+        }
+    }
+
+    private Expr apply(String symbol, Expr left, Expr right) {
         return Comparison.of(symbol)
                 .map(comparison -> Comparisons.compare(functions, comparison, left, right))
                 .orElseGet(() -> functions.call(symbol, left, right));

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.SortKey;
-
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
@@ -12,6 +10,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Query.SetOperator;
 import io.tidewater.dialect.type.Kind;
@@ -143,7 +142,7 @@ final class QueryAnalyzer {
 
     private Input combine(Query.Combination combination, Scope scope) {
         Rows left = analyze(combination.left(), scope);
-Rows right = analyze(combination.right(), scope);
+        Rows right = analyze(combination.right(), scope);
         SetOperator operator = combination.operator();
         List<Slot> slots = commonSlots(operator.name(), List.of(left.values(), right.values()));
         if (operator != SetOperator.UNION) {
@@ -212,19 +211,21 @@ Rows right = analyze(combination.right(), scope);
                 .mapToObj(i -> new NamedValue("column" + (i + 1), slots.get(i)))
                 .toList();
         List<List<Expr>> cast = rows.stream().map(row -> cast(row, slots)).toList();
-    if (rows.size() == 1) {
-        return new Input(new Plan.Values(slots, cast), FromNamespace.of("", columns));
+        if (rows.size() == 1) {
+            return new Input(new Plan.Values(slots, cast), FromNamespace.of("", columns));
+        }
+        var place = new Slot(SqlType.INT4);
+        var numbered = new Plan.Values(
+                Stream.concat(slots.stream(), Stream.of(place)).toList(),
+                IntStream.range(0, cast.size())
+                        .mapToObj(i -> Stream.concat(cast.get(i).stream(), Stream.of(Expr.integer(i)))
+                                .toList())
+                        .toList());
+        return new Input(
+                numbered, FromNamespace.of("", columns), List.of(), Sequence.by(List.of(SortKey.ascending(place))));
     }
-    var place = new Slot(SqlType.INT4);
-    var numbered = new Plan.Values(
-            Stream.concat(slots.stream(), Stream.of(place)).toList(),
-            IntStream.range(0, cast.size())
-                    .mapToObj(i -> Stream.concat(cast.get(i).stream(), Stream.of(Expr.integer(i))).toList())
-                    .toList());
-    return new Input(numbered, FromNamespace.of("", columns), List.of(), Sequence.by(List.of(SortKey.ascending(place))));
-}
 
-private List<Slot> commonSlots(String construct, List<List<Expr>> rows) {
+    private List<Slot> commonSlots(String construct, List<List<Expr>> rows) {
         List<SqlType> types = commonTypes(construct, rows);
         return IntStream.range(0, types.size())
                 .mapToObj(i -> Slot.holding(

@@ -1,12 +1,11 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.Aggregate;
-
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -49,23 +48,25 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
 
     /** For a result, whose order shows. */
     Rows inSequence() {
-        if (!sequence.whole() || streamsSeries(project(values()))) { return this; }
+        if (!sequence.whole() || streamsSeries(project(values()))) {
+            return this;
+        }
         Plan.Arrangement unsorted = select.arrangement();
         var sorted = new Plan.Arrangement(unsorted.distinctOn(), sequence.keys(), unsorted.limit(), unsorted.offset());
         return arranged(sorted);
     }
 
-/** A series alone keeps its order without a sort, which would have to wait for its end. */
-private static boolean streamsSeries(Plan plan) {
-    return plan instanceof Plan.Series
-            || (plan instanceof Plan.Select step
-                    && step.expressions().stream()
-                            .noneMatch(value -> value.contains(part -> part instanceof Expr.Subquery
-                                    || part instanceof Aggregate
-                                    || part.isCallOf(Core.IN)))
-                    && !step.isCorrelated()
-                    && streamsSeries(step.from()));
-}
+    /** A series alone keeps its order without a sort, which would have to wait for its end. */
+    private static boolean streamsSeries(Plan plan) {
+        return plan instanceof Plan.Series
+                || (plan instanceof Plan.Select step
+                        && step.expressions().stream()
+                                .noneMatch(value -> value.contains(part -> part instanceof Expr.Subquery
+                                        || part instanceof Aggregate
+                                        || part.isCallOf(Core.IN)))
+                        && !step.isCorrelated()
+                        && streamsSeries(step.from()));
+    }
 
     Rows arranged(Plan.Arrangement arrangement) {
         return new Rows(select.arranged(arrangement), columns, Sequence.NONE);

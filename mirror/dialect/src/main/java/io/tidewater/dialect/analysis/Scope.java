@@ -1,22 +1,20 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.Plan;
-import java.util.Set;
-import java.util.Collections;
 import io.tidewater.dialect.plan.Derivation;
-
-import io.tidewater.dialect.plan.Slot;
-
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Quoting;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +35,8 @@ record Scope(
         Map<String, Node.Window> windows,
         List<SortKey> order,
         @Nullable List<Expr> arguments,
- @Nullable Map<Slot, Expr> lifted) {
- static final Scope TOP = new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null, null);
+        @Nullable Map<Slot, Expr> lifted) {
+    static final Scope TOP = new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), null, null);
 
     static Scope ofDefinition(List<Expr> arguments) {
         return new Scope(null, FromNamespace.EMPTY, Map.of(), Map.of(), List.of(), arguments, null);
@@ -46,45 +44,48 @@ record Scope(
 
     Scope inner(FromNamespace innerNames) {
         return new Scope(this, innerNames, commonTables, Map.of(), List.of(), arguments, null);
-}
+    }
 
-/** Of the clauses of a SELECT that may hold aggregates. */
-Scope ofSelect(Input from, Map<String, Node.Window> innerWindows, Map<Slot, Expr> innerLifted) {
-    return new Scope(this, from.names(), commonTables, innerWindows, from.order(), arguments, innerLifted);
-}
+    /** Of the clauses of a SELECT that may hold aggregates. */
+    Scope ofSelect(Input from, Map<String, Node.Window> innerWindows, Map<Slot, Expr> innerLifted) {
+        return new Scope(this, from.names(), commonTables, innerWindows, from.order(), arguments, innerLifted);
+    }
 
-/** An aggregate belongs to the innermost query whose columns it reads, and to its own if it reads none. */
-Scope ownerOfAggregate(List<Expr> inputs) {
-    Set<Slot> read = Plan.slotsReadBy(inputs);
-    for (Scope level = this; level != null && arguments == null; level = level.parent) {
-        if (level.hasAny(read)) {
-            if (level.lifted != null && !Collections.disjoint(level.lifted.keySet(), read)) {
-                throw new PgException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+    /** An aggregate belongs to the innermost query whose columns it reads, and to its own if it reads none. */
+    Scope ownerOfAggregate(List<Expr> inputs) {
+        Set<Slot> read = Plan.slotsReadBy(inputs);
+        for (Scope level = this; level != null && arguments == null; level = level.parent) {
+            if (level.hasAny(read)) {
+                if (level.lifted != null && !Collections.disjoint(level.lifted.keySet(), read)) {
+                    throw new PgException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+                }
+                return level;
             }
-            return level;
         }
+        return this;
     }
-    return this;
-}
 
-private boolean hasAny(Set<Slot> slots) {
-    return slots.stream().anyMatch(slot -> names.owner(slot).isPresent() || (lifted != null && lifted.containsKey(slot)));
-}
-
-/** What stands for one of this query's aggregates in a subquery. */
-Expr lift(Expr aggregate) {
-    if (lifted == null) {
-        throw new PgException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in this clause of the outer query");
+    private boolean hasAny(Set<Slot> slots) {
+        return slots.stream()
+                .anyMatch(slot -> names.owner(slot).isPresent() || (lifted != null && lifted.containsKey(slot)));
     }
-    var slot = new Slot(aggregate.type(), Derivation.of(aggregate));
-    lifted.put(slot, aggregate);
-    return slot;
-}
 
-Scope with(String name, Supplier<Input> table) {
+    /** What stands for one of this query's aggregates in a subquery. */
+    Expr lift(Expr aggregate) {
+        if (lifted == null) {
+            throw new PgException(
+                    SqlState.GROUPING_ERROR, "aggregate functions are not allowed in this clause of the outer query");
+        }
+        var slot = new Slot(aggregate.type(), Derivation.of(aggregate));
+        lifted.put(slot, aggregate);
+        return slot;
+    }
+
+    Scope with(String name, Supplier<Input> table) {
         Map<String, Supplier<Input>> tables = new HashMap<>(commonTables);
         tables.put(name, table);
-        return new Scope(parent, names, tables, windows, order, arguments, lifted); }
+        return new Scope(parent, names, tables, windows, order, arguments, lifted);
+    }
 
     NamedValue column(Node.Name name) {
         String last = name.parts().getLast();
@@ -107,11 +108,13 @@ Scope with(String name, Supplier<Input> table) {
         }
     }
 
-/** Whether a name that has a meaning stands for a whole row. */
-boolean isTable(Node.Name name) {
-    return name.parts().size() == 1
-            && nearest(level -> FromNamespace.find(level.columns(), name.parts().getFirst())).isEmpty();
-}
+    /** Whether a name that has a meaning stands for a whole row. */
+    boolean isTable(Node.Name name) {
+        return name.parts().size() == 1
+                && nearest(level ->
+                                FromNamespace.find(level.columns(), name.parts().getFirst()))
+                        .isEmpty();
+    }
 
     /** The table with a name, which a schema may precede. */
     FromNamespace.Table table(List<String> qualifier) {

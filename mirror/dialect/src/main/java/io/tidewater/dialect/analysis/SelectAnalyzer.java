@@ -1,12 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.Collections;
-
-import java.util.HashMap;
-import io.tidewater.dialect.plan.Slot;
-
-import java.util.ArrayList;
-
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
@@ -16,6 +9,7 @@ import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
@@ -23,6 +17,9 @@ import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,9 +38,9 @@ final class SelectAnalyzer {
     private final Functions functions;
     private final Query query;
     private final Scope outer;
-private final Map<Slot, Expr> lifted = new LinkedHashMap<>();
-/** By its place, how each column was written that no star stands for. */
-private final Map<Integer, Node> written = new HashMap<>();
+    private final Map<Slot, Expr> lifted = new LinkedHashMap<>();
+    /** By its place, how each column was written that no star stands for. */
+    private final Map<Integer, Node> written = new HashMap<>();
 
     // The stage reached so far, and the expressions that later stages need, in terms of its slots.
     private Input from = Input.ONE_ROW;
@@ -60,48 +57,52 @@ private final Map<Integer, Node> written = new HashMap<>();
     }
 
     Rows analyze(Query.Select select) {
-    from = new FromAnalyzer(analysis, outer).analyze(select.from());
-    Scope scope = outer.ofSelect(from, select.windows(), lifted);
-    ExpressionAnalyzer expressions = analysis.expressions(scope);
-    ExpressionAnalyzer perRow = analysis.expressions(outer.inner(from.names()));
-    list(select, expressions);
-    where = select.where() == null
-            ? List.of()
-            : Core.conjuncts(perRow.condition(perRow.perRow(select.where(), "WHERE"), "WHERE"));
-    var computed = new GroupingKeys(expressions);
-    List<List<Expr>> sets = groupingSets(select, expressions, computed);
-    if (!computed.isEmpty()) {
-        from = computed.beside(from, where);
-        where = List.of();
-        expressions = new ExpressionAnalyzer(analysis, scope, computed::find);
+        from = new FromAnalyzer(analysis, outer).analyze(select.from());
+        Scope scope = outer.ofSelect(from, select.windows(), lifted);
+        ExpressionAnalyzer expressions = analysis.expressions(scope);
+        ExpressionAnalyzer perRow = analysis.expressions(outer.inner(from.names()));
         list(select, expressions);
-    }
-    Expr having = select.having() == null
-            ? Core.TRUE
-            : expressions.condition(expressions.analyze(select.having()), "HAVING");
-    ExpressionAnalyzer.refuseWindows(having, "HAVING");
-    sortBy(expressions.again());
-    distinctOn = distinctOn(select, expressions);
-    checkDistinctOn();
-
-    if (!sets.isEmpty() || select.having() != null || !lifted.isEmpty() || needed().anyMatch(Aggregation::isNeededBy)) {
-        if (!from.sequence().keys().isEmpty()) {
-            rewrite(from.sequence()::inAggregates);
-            having = from.sequence().inAggregates(having);
-            lifted.replaceAll((_, aggregate) -> from.sequence().inAggregates(aggregate));
+        where = select.where() == null
+                ? List.of()
+                : Core.conjuncts(perRow.condition(perRow.perRow(select.where(), "WHERE"), "WHERE"));
+        var computed = new GroupingKeys(expressions);
+        List<List<Expr>> sets = groupingSets(select, expressions, computed);
+        if (!computed.isEmpty()) {
+            from = computed.beside(from, where);
+            where = List.of();
+            expressions = new ExpressionAnalyzer(analysis, scope, computed::find);
+            list(select, expressions);
         }
-        group(sets, having);
-    } else if (!from.knownOrder().keys().isEmpty()) {
-        rewrite(from.knownOrder()::inWindows);
-    }
+        Expr having = select.having() == null
+                ? Core.TRUE
+                : expressions.condition(expressions.analyze(select.having()), "HAVING");
+        ExpressionAnalyzer.refuseWindows(having, "HAVING");
+        sortBy(expressions.again());
+        distinctOn = distinctOn(select, expressions);
+        checkDistinctOn();
 
-if (needed().anyMatch(WindowFolds::isNeededBy)) {
-    var folds = new WindowFolds(functions, from, where, needed().toList());
-    rewrite(folds::rewrite);
-    from = folds.rows();
-    where = List.of();
-}
-if (select.distinct()) { removeDuplicates();
+        if (!sets.isEmpty()
+                || select.having() != null
+                || !lifted.isEmpty()
+                || needed().anyMatch(Aggregation::isNeededBy)) {
+            if (!from.sequence().keys().isEmpty()) {
+                rewrite(from.sequence()::inAggregates);
+                having = from.sequence().inAggregates(having);
+                lifted.replaceAll((_, aggregate) -> from.sequence().inAggregates(aggregate));
+            }
+            group(sets, having);
+        } else if (!from.knownOrder().keys().isEmpty()) {
+            rewrite(from.knownOrder()::inWindows);
+        }
+
+        if (needed().anyMatch(WindowFolds::isNeededBy)) {
+            var folds = new WindowFolds(functions, from, where, needed().toList());
+            rewrite(folds::rewrite);
+            from = folds.rows();
+            where = List.of();
+        }
+        if (select.distinct()) {
+            removeDuplicates();
         }
         return finish();
     }
@@ -122,25 +123,27 @@ if (select.distinct()) { removeDuplicates();
     }
 
     private void list(Query.Select select, ExpressionAnalyzer expressions) {
-    List<NamedValue> listed = new ArrayList<>();
-    for (Query.Target target : select.targets()) {
-        List<NamedValue> values = expressions.target(target);
-        boolean starred = target.value() instanceof Node.Star || (target.value() instanceof Node.FieldOf field && field.field().equals("*"));
-        if (!starred) {
-            written.put(listed.size(), target.value());
+        List<NamedValue> listed = new ArrayList<>();
+        for (Query.Target target : select.targets()) {
+            List<NamedValue> values = expressions.target(target);
+            boolean starred = target.value() instanceof Node.Star
+                    || (target.value() instanceof Node.FieldOf field
+                            && field.field().equals("*"));
+            if (!starred) {
+                written.put(listed.size(), target.value());
+            }
+            listed.addAll(values);
         }
-        listed.addAll(values);
+        columns = listed;
     }
-    columns = listed;
-}
 
-private List<Expr> distinctOn(Query.Select select, ExpressionAnalyzer expressions) {
-    return select.distinctOn().stream()
-            .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
-            .toList();
-}
+    private List<Expr> distinctOn(Query.Select select, ExpressionAnalyzer expressions) {
+        return select.distinctOn().stream()
+                .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
+                .toList();
+    }
 
-private void sortBy(ExpressionAnalyzer expressions) {
+    private void sortBy(ExpressionAnalyzer expressions) {
 
         order = query.order().stream()
                 .map(item -> new SortKey(
@@ -151,13 +154,13 @@ private void sortBy(ExpressionAnalyzer expressions) {
     }
 
     private Optional<Expr> output(Node node, String clause) {
-    return place(node, clause).map(index -> columns.get(index).value());
-}
+        return place(node, clause).map(index -> columns.get(index).value());
+    }
 
-/** The place of the output column that a bare name or a position stands for. */
-private Optional<Integer> place(Node node, String clause) {
+    /** The place of the output column that a bare name or a position stands for. */
+    private Optional<Integer> place(Node node, String clause) {
 
-if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
+        if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
             int position = Integer.parseInt(digits);
             if (position < 1 || position > columns.size()) {
                 throw new PgException(
@@ -171,37 +174,45 @@ if (node instanceof Node.Numeral(String digits) && digits.matches("-?\\d{1,9}"))
                     .map(column -> new NamedValue(column.name(), column.value()))
                     .distinct()
                     .toList();
-            return FromNamespace.find(distinct, parts.getFirst()).map(found -> NamedValue.names(columns).indexOf(found.name()));
+            return FromNamespace.find(distinct, parts.getFirst())
+                    .map(found -> NamedValue.names(columns).indexOf(found.name()));
         }
         return Optional.empty();
     }
 
     private List<List<Expr>> groupingSets(Query.Select select, ExpressionAnalyzer expressions, GroupingKeys computed) {
-    return select.groupingSets().stream()
-            .map(set -> set.stream()
-                    .map(node -> {
-                        Optional<Integer> place = groupedOutput(node);
-                        Expr key = place.map(index -> columns.get(index).value()).orElseGet(() -> expressions.analyze(node));
-                        ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
-                        if (!lifted.isEmpty() && !Collections.disjoint(Plan.slotsReadBy(List.of(key)), lifted.keySet())) {
-                            throw new PgException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
-                        }
-                        Node source = place.isPresent() ? written.get(place.get()) : node;
-                        return source == null || select.groupingSets().size() == 1 ? key : computed.add(source, key);
-                    })
-                    .toList())
-            .toList();
-}
+        return select.groupingSets().stream()
+                .map(set -> set.stream()
+                        .map(node -> {
+                            Optional<Integer> place = groupedOutput(node);
+                            Expr key = place.map(index -> columns.get(index).value())
+                                    .orElseGet(() -> expressions.analyze(node));
+                            ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
+                            if (!lifted.isEmpty()
+                                    && !Collections.disjoint(Plan.slotsReadBy(List.of(key)), lifted.keySet())) {
+                                throw new PgException(
+                                        SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+                            }
+                            Node source = place.isPresent() ? written.get(place.get()) : node;
+                            return source == null || select.groupingSets().size() == 1
+                                    ? key
+                                    : computed.add(source, key);
+                        })
+                        .toList())
+                .toList();
+    }
 
-/** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */
-private Optional<Integer> groupedOutput(Node node) {
-    boolean isInput = node instanceof Node.Name name
-            && (analysis.excluded.has(name.parts().getFirst())
-                    || FromNamespace.find(from.names().columns(), name.parts().getFirst()).isPresent());
-    return isInput ? Optional.empty() : place(node, "GROUP BY");
-}
+    /** In GROUP BY, unlike ORDER BY, an input column comes before an output column of the same name. */
+    private Optional<Integer> groupedOutput(Node node) {
+        boolean isInput = node instanceof Node.Name name
+                && (analysis.excluded.has(name.parts().getFirst())
+                        || FromNamespace.find(
+                                        from.names().columns(), name.parts().getFirst())
+                                .isPresent());
+        return isInput ? Optional.empty() : place(node, "GROUP BY");
+    }
 
-private void checkDistinctOn() {
+    private void checkDistinctOn() {
         Set<Expr> unmatched = new HashSet<>(distinctOn);
         for (SortKey key : order) {
             if (!unmatched.remove(key.value()) && !unmatched.isEmpty() && !distinctOn.contains(key.value())) {
@@ -223,11 +234,11 @@ private void checkDistinctOn() {
         rewrite(aggregation::rewrite);
         List<Expr> kept = Core.conjuncts(aggregation.rewrite(having));
         List<Plan.Projection> forSubqueries = lifted.entrySet().stream()
-        .map(each -> new Plan.Projection(each.getKey(), aggregation.rewrite(each.getValue())))
-        .toList();
-lifted.clear();
-var groups = new Input(aggregation.plan(where), FromNamespace.EMPTY);
-from = forSubqueries.isEmpty() ? groups : groups.beside(List.of(), forSubqueries);
+                .map(each -> new Plan.Projection(each.getKey(), aggregation.rewrite(each.getValue())))
+                .toList();
+        lifted.clear();
+        var groups = new Input(aggregation.plan(where), FromNamespace.EMPTY);
+        from = forSubqueries.isEmpty() ? groups : groups.beside(List.of(), forSubqueries);
         where = kept;
     }
 

@@ -1,7 +1,6 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.function.FloatAggregates;
-
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;

@@ -74,7 +74,10 @@ public final class Choices {
         SqlType compared = Comparisons.comparedAs("=", value.type(), other.type());
         boolean keepsType = value.type().kind().isInteger()
                 ? compared.kind().isInteger()
-                : value.type().is(Kind.FLOAT4) || value.type().is(Kind.NAME) || value.type().is(Kind.RECORD) || value.type().kind().isDateTime();
+                : value.type().is(Kind.FLOAT4)
+                        || value.type().is(Kind.NAME)
+                        || value.type().is(Kind.RECORD)
+                        || value.type().kind().isDateTime();
         Expr result = keepsType ? value : Casts.explicit(functions, value, compared);
         Expr equal = Comparisons.compare(functions, Comparison.EQUAL, once(result), other);
         return when(functions, List.of(equal), List.of(Expr.nothing(result.type()), result));

@@ -62,12 +62,16 @@ public final class Coercion {
     public static SqlType common(Functions functions, String construct, List<Expr> values) {
         List<SqlType> types = values.stream().map(Expr::type).distinct().toList();
         SqlType common = findCommon(types)
-                .orElseThrow(() -> types.stream().allMatch(type -> type.scalar().is(Kind.RECORD) || type.is(Kind.UNKNOWN))
- ? PgException.unsupported(construct + " of rows whose fields differ in name or type")
- : new PgException( SqlState.DATATYPE_MISMATCH, types.stream()
-                                .filter(type -> !type.is(Kind.UNKNOWN))
-                                .map(type -> type.plain().toString())
-                                .collect(Collectors.joining(" and ", construct + " types ", " cannot be matched"))));
+                .orElseThrow(() ->
+                        types.stream().allMatch(type -> type.scalar().is(Kind.RECORD) || type.is(Kind.UNKNOWN))
+                                ? PgException.unsupported(construct + " of rows whose fields differ in name or type")
+                                : new PgException(
+                                        SqlState.DATATYPE_MISMATCH,
+                                        types.stream()
+                                                .filter(type -> !type.is(Kind.UNKNOWN))
+                                                .map(type -> type.plain().toString())
+                                                .collect(Collectors.joining(
+                                                        " and ", construct + " types ", " cannot be matched"))));
         if (!common.is(Kind.NUMERIC)) {
             return common;
         }

@@ -1,10 +1,6 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.pgwire.PrintedType;
-
 import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
-
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -16,6 +12,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueOrder;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.SqlState;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -26,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Equality and order for every type, by way of keys that the engine compares as PostgreSQL compares the values. */
@@ -41,7 +39,7 @@ public final class Comparisons {
 
     private static final Operation ROW_KEY = Operation.sql("row_key", "create_sort_key($0, 'ASC NULLS LAST')");
 
-private Comparisons() {}
+    private Comparisons() {}
 
     /** The key by which values group. It is the value itself wherever the engine agrees with PostgreSQL. */
     public static Expr equalityKey(Functions functions, Expr value) {
@@ -107,35 +105,51 @@ private Comparisons() {}
     public static List<Expr> keys(Functions functions, Comparison comparison, Expr left, Expr right) {
         SqlType type = comparedAs(comparison.symbol(), left.type(), right.type());
         if (type.is(Kind.RECORD)) {
-    return rowKeys(functions, comparison, left, right);
-}
+            return rowKeys(functions, comparison, left, right);
+        }
         List<Expr> both = Stream.of(left, right)
                 .map(each -> Casts.explicit(functions, each, type))
                 .toList();
         return type.is(Kind.NUMERIC)
                 ? Decimals.comparable(functions, comparison, both.getFirst(), both.getLast())
                 : both.stream()
-                        .map(each -> key(functions, each, comparison.needsOrder(), Derivation.of(both))) .toList(); }
-
-/** Unlike row constructors, whole rows take null for equal to null, and for greater than any value. */
-private static List<Expr> rowKeys(Functions functions, Comparison comparison, Expr left, Expr right) {
-    if (!left.type().is(Kind.RECORD) || !right.type().is(Kind.RECORD)) {
-        throw PgException.unsupported("comparing a whole row with a literal");
+                        .map(each -> key(functions, each, comparison.needsOrder(), Derivation.of(both)))
+                        .toList();
     }
-    List<Expr> first = Core.fields(Choices.once(left));
-    List<Expr> second = Core.fields(Choices.once(right));
-    List<List<Expr>> pairs = IntStream.range(0, first.size())
-            .mapToObj(i -> keys(functions, comparison.needsOrder() ? Comparison.LESS : comparison, free(functions, first.get(i)), free(functions, second.get(i))))
-            .toList();
-    List<String> names = Collections.nCopies(pairs.size(), "");
-    return List.of(
-            Core.ifPresent(left, Call.of(ROW_KEY, SqlType.of(Kind.BYTEA), Core.row(names, Lists.transform(pairs, List::getFirst)))),
-            Core.ifPresent(right, Call.of(ROW_KEY, SqlType.of(Kind.BYTEA), Core.row(names, Lists.transform(pairs, List::getLast)))));
-}
 
-private static Expr free(Functions functions, Expr value) {
-    return Casts.toExactly(functions, value, value.type().plain());
-}
+    /** Unlike row constructors, whole rows take null for equal to null, and for greater than any value. */
+    private static List<Expr> rowKeys(Functions functions, Comparison comparison, Expr left, Expr right) {
+        if (!left.type().is(Kind.RECORD) || !right.type().is(Kind.RECORD)) {
+            throw PgException.unsupported("comparing a whole row with a literal");
+        }
+        List<Expr> first = Core.fields(Choices.once(left));
+        List<Expr> second = Core.fields(Choices.once(right));
+        List<List<Expr>> pairs = IntStream.range(0, first.size())
+                .mapToObj(i -> keys(
+                        functions,
+                        comparison.needsOrder() ? Comparison.LESS : comparison,
+                        free(functions, first.get(i)),
+                        free(functions, second.get(i))))
+                .toList();
+        List<String> names = Collections.nCopies(pairs.size(), "");
+        return List.of(
+                Core.ifPresent(
+                        left,
+                        Call.of(
+                                ROW_KEY,
+                                SqlType.of(Kind.BYTEA),
+                                Core.row(names, Lists.transform(pairs, List::getFirst)))),
+                Core.ifPresent(
+                        right,
+                        Call.of(
+                                ROW_KEY,
+                                SqlType.of(Kind.BYTEA),
+                                Core.row(names, Lists.transform(pairs, List::getLast)))));
+    }
+
+    private static Expr free(Functions functions, Expr value) {
+        return Casts.toExactly(functions, value, value.type().plain());
+    }
 
     /** The type that the operator which PostgreSQL chooses for the two takes. */
     static SqlType comparedAs(String symbol, SqlType left, SqlType right) {
@@ -144,28 +158,30 @@ private static Expr free(Functions functions, Expr value) {
         Set<Kind> kinds = EnumSet.of(left.kind(), right.kind());
         kinds.remove(Kind.UNKNOWN);
         if (kinds.equals(EnumSet.of(Kind.NAME))) {
-    return SqlType.of(Kind.NAME);
-} else if (kinds.stream().allMatch(kind -> kind.isString() || (kind == Kind.CHAR && kinds.size() > 1))) {
-    return kinds.contains(Kind.BPCHAR) && !kinds.contains(Kind.TEXT) && !kinds.contains(Kind.NAME)
-            ? SqlType.of(Kind.BPCHAR)
-            : SqlType.TEXT;
-} else if (left.is(Kind.RECORD) && right.is(Kind.RECORD) && fieldTypes(left).equals(fieldTypes(right))) {
-    return left;
-}
-SqlType common = Coercion.findCommon(both).orElseThrow(() -> Resolution.missing(symbol, true, both));
-if (common.identity() == PrintedType.CIDR) {
-    return SqlType.opaque(PrintedType.INET);
-}
+            return SqlType.of(Kind.NAME);
+        } else if (kinds.stream().allMatch(kind -> kind.isString() || (kind == Kind.CHAR && kinds.size() > 1))) {
+            return kinds.contains(Kind.BPCHAR) && !kinds.contains(Kind.TEXT) && !kinds.contains(Kind.NAME)
+                    ? SqlType.of(Kind.BPCHAR)
+                    : SqlType.TEXT;
+        } else if (left.is(Kind.RECORD)
+                && right.is(Kind.RECORD)
+                && fieldTypes(left).equals(fieldTypes(right))) {
+            return left;
+        }
+        SqlType common = Coercion.findCommon(both).orElseThrow(() -> Resolution.missing(symbol, true, both));
+        if (common.identity() == PrintedType.CIDR) {
+            return SqlType.opaque(PrintedType.INET);
+        }
 
-return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
+        return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
     }
 
     private static List<SqlType> fieldTypes(SqlType row) {
-    return row.members().stream().map(field -> field.type().plain()).toList();
-}
+        return row.members().stream().map(field -> field.type().plain()).toList();
+    }
 
-/** {@code value IN (list)}. As in PostgreSQL, several candidates that use no column are first brought to one type. */
-    public static Expr among(Functions functions, Expr value, List<Expr> list) {
+    /** {@code value IN (list)}. As in PostgreSQL, several candidates that use no column are first brought to one type. */
+    public static Expr among(Functions functions, Expr value, List<Expr> list, UnaryOperator<Expr> planned) {
         Map<Boolean, List<Expr>> byColumns =
                 list.stream().collect(Collectors.partitioningBy(each -> each.contains(Slot.class::isInstance)));
         List<Expr> plain = Objects.requireNonNull(byColumns.get(false));
@@ -182,7 +198,7 @@ return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
                 functions,
                 typed.type().isCollatable() ? collation.mark(typed) : typed,
                 plain.stream()
-                        .map(each -> Casts.explicit(functions, each, common.get()))
+                        .map(each -> planned.apply(Casts.explicit(functions, each, common.get())))
                         .toList());
         List<Expr> others = Objects.requireNonNull(byColumns.get(true));
         return others.isEmpty() ? listed : Core.or(List.of(listed, anyEqual(functions, typed, others)));
@@ -233,14 +249,19 @@ return common.is(Kind.FLOAT4) && kinds.size() > 1 ? SqlType.FLOAT8 : common;
     /** GREATEST or LEAST, which pass over nulls. */
     public static Expr extreme(Functions functions, boolean greatest, List<Expr> values) {
         SqlType type = Coercion.common(functions, greatest ? "GREATEST" : "LEAST", values);
-        List<Expr> typed = values.stream().map(each -> Casts.explicit(functions, each, type)).toList();
-Derivation collation = Derivation.of(typed);
-List<Expr> cast = typed.stream().map(each -> type.isCollatable() ? collation.mark(each) : each).toList();
+        List<Expr> typed = values.stream()
+                .map(each -> Casts.explicit(functions, each, type))
+                .toList();
+        Derivation collation = Derivation.of(typed);
+        List<Expr> cast = typed.stream()
+                .map(each -> type.isCollatable() ? collation.mark(each) : each)
+                .toList();
 
-// The engine's own functions turn -0 into 0.
+        // The engine's own functions turn -0 into 0.
         if (!type.isFree()
                 && !type.scalar().kind().isFloat()
-                && !type.is(Kind.RECORD) && cast.stream().allMatch(each -> orderKey(functions, each).equals(each))) {
+                && !type.is(Kind.RECORD)
+                && cast.stream().allMatch(each -> orderKey(functions, each).equals(each))) {
             return Call.of(greatest ? EXTREME_HIGH : EXTREME_LOW, type, cast);
         }
         return cast.stream()

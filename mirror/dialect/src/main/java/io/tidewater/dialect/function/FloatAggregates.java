@@ -1,27 +1,26 @@
 package io.tidewater.dialect.function;
 
-import java.util.stream.Stream;
-import io.tidewater.dialect.plan.SortKey;
-
 import com.google.common.base.Splitter;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Moments;
 import io.tidewater.pgwire.SqlState;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Aggregates of floats. PostgreSQL rounds after each row, so its answer depends on their order. Where the query fixes
  * that order, or the rows are few enough for the roundings to show, they are collected and its steps are repeated.
  */
 public final class FloatAggregates {
-/** Not the engine's: a window function of an aggregate's name and its arguments, which the analysis must replace. */
-public static final String FOLD = "fold";
+    /** Not the engine's: a window function of an aggregate's name and its arguments, which the analysis must replace. */
+    public static final String FOLD = "fold";
     /** A group of up to so many rows in no given order is taken in ascending order, in bounded memory. */
     private static final int SMALL_GROUP = 1000;
 
@@ -33,7 +32,9 @@ public static final String FOLD = "fold";
     static void define(FunctionTable table) {
         table.aggregate("sum(T)").over("float4 float8").by(FloatAggregates::sum);
         table.aggregate("avg(T)").over("float4 float8").by(site -> {
-            if (hasGivenOrder(site) || isFolded(site)) { return statistic(site, "regr_avgx"); }
+            if (hasGivenOrder(site) || isFolded(site)) {
+                return statistic(site, "regr_avgx");
+            }
             Expr value = site.cast(site.at(0), SqlType.FLOAT8);
             // PostgreSQL also sums the squares, and fails if those overflow.
             return site.inline("""
@@ -65,23 +66,28 @@ public static final String FOLD = "fold";
         table.scalar("#statistic(text, text, bool) float8")
                 .java((String name, String list, Boolean pairs) ->
                         Moments.of(list, pairs).statistic(name));
-        table.scalar("#statistic_of_sums(text, int8, text) float8").java((String name, Long count, String sums) -> Moments.ofSums(count, sums).statistic(name));
-table.scalar("#times(float8, float8) float8").sql("($0 * $1)");
-table.scalar("#minus(float8, float8) float8").sql("($0 - $1)");
-table.scalar("#over_frames(text, text, text, text) text")
-        .java((String name, String ys, String xs, String frames) -> Moments.overFrames(name, ys, xs, frames));
-table.scalar("#doubles(text) float8[]").sql("CAST($0 AS DOUBLE[])");
-}
+        table.scalar("#statistic_of_sums(text, int8, text) float8")
+                .java((String name, Long count, String sums) ->
+                        Moments.ofSums(count, sums).statistic(name));
+        table.scalar("#times(float8, float8) float8").sql("($0 * $1)");
+        table.scalar("#minus(float8, float8) float8").sql("($0 - $1)");
+        table.scalar("#over_frames(text, text, text, text) text")
+                .java((String name, String ys, String xs, String frames) -> Moments.overFrames(name, ys, xs, frames));
+        table.scalar("#doubles(text) float8[]").sql("CAST($0 AS DOUBLE[])");
+    }
 
-/** The engine adds doubles as PostgreSQL does, but in its own order, and adds reals as doubles. */
+    /** The engine adds doubles as PostgreSQL does, but in its own order, and adds reals as doubles. */
     private static Expr sum(Site site) {
         Expr value = site.at(0);
-if (isFolded(site) || (site.clauses().window() != null && !hasGivenOrder(site) && value.type().is(Kind.FLOAT4))) {
-    return fold(site, "sum_" + value.type().kind().catalogName(), value.type());
-}
-boolean inTurn = hasGivenOrder(site) || value.type().is(Kind.FLOAT4);
+        if (isFolded(site)
+                || (site.clauses().window() != null
+                        && !hasGivenOrder(site)
+                        && value.type().is(Kind.FLOAT4))) {
+            return fold(site, "sum_" + value.type().kind().catalogName(), value.type());
+        }
+        boolean inTurn = hasGivenOrder(site) || value.type().is(Kind.FLOAT4);
 
-Expr sum = inTurn
+        Expr sum = inTurn
                 ? site.call(
                         "#sum_" + value.type().kind().catalogName(),
                         site.call("#list_text", collected(complete(site), value)))
@@ -99,105 +105,141 @@ Expr sum = inTurn
     }
 
     private static Expr statistic(Site call, String name) {
-    if (isFolded(call)) {
-        return fold(call, name, SqlType.FLOAT8);
-    }
-    Site site = complete(call);
-    if (hasGivenOrder(site)) {
-        return inTurn(site, name, collected(site, row(site)));
-    }
-    Expr y = site.cast(Choices.once(site.at(0)), SqlType.FLOAT8);
-    Expr x = site.cast(Choices.once(site.arguments().getLast()), SqlType.FLOAT8);
-    Expr count = site.gather("count", y);
-    List<Expr> sums = Stream.of(pieces(site, x), pieces(site, y), product(site, x, x), product(site, y, y), product(site, x, y))
-            .flatMap(List::stream)
-            .map(piece -> site.aggregate("sum", SqlType.FLOAT8, piece))
-            .toList();
-    Expr exactly = site.call("#statistic_of_sums", Expr.text(name), count, site.call("#list_text", Core.array(SqlType.FLOAT8, sums)));
-    return site.clauses().window() != null
-            ? exactly
-            : Core.when(
-                    site.inline("$1 <= " + SMALL_GROUP, count),
-                    inTurn(site, name, site.aggregate("min", row(site).type().list(), row(site), Expr.integer(SMALL_GROUP))),
-                    exactly);
-}
-
-private static Expr row(Site site) {
-    List<Expr> values = site.arguments().stream().map(each -> site.cast(Choices.once(each), SqlType.FLOAT8)).toList();
-    return values.size() == 1 ? values.getFirst() : Core.array(SqlType.FLOAT8, values);
-}
-
-private static Expr inTurn(Site site, String name, Expr rows) {
-    return site.call("#statistic", Expr.text(name), site.call("#list_text", rows), new Expr.Constant(site.arguments().size() == 2, SqlType.BOOL));
-}
-
-/**
- * The three pieces of 18 bits that a value is the sum of, and the value itself. Where values are close, so that the difference of their
- * sums is all that counts, billions of such pieces add up without rounding.
- */
-private static List<Expr> pieces(Site site, Expr value) {
-    Expr high = leading(site, value, 18);
-    Expr rest = site.call("#minus", value, high);
-    Expr middle = site.call("#minus", leading(site, value, 36), high);
-    return List.of(high, middle, site.call("#minus", rest, middle), value);
-}
-
-/** The pieces of a rounded product, and by Dekker's method the negative of what the rounding lost. */
-private static List<Expr> product(Site site, Expr first, Expr second) {
-    Expr product = site.call("#times", first, second);
-    Expr excess = product;
-    for (Expr left : halves(site, first)) {
-        for (Expr right : halves(site, second)) {
-            excess = site.call("#minus", excess, site.call("#times", left, right));
+        if (isFolded(call)) {
+            return fold(call, name, SqlType.FLOAT8);
         }
+        Site site = complete(call);
+        if (hasGivenOrder(site)) {
+            return inTurn(site, name, collected(site, row(site)));
+        }
+        Expr y = site.cast(Choices.once(site.at(0)), SqlType.FLOAT8);
+        Expr x = site.cast(Choices.once(site.arguments().getLast()), SqlType.FLOAT8);
+        Expr count = site.gather("count", y);
+        List<Expr> sums = (x.equals(y)
+                        ? Stream.of(pieces(site, x), product(site, x, x))
+                        : Stream.of(
+                                pieces(site, x),
+                                product(site, x, x),
+                                pieces(site, y),
+                                product(site, y, y),
+                                product(site, x, y)))
+                .flatMap(List::stream)
+                .map(piece -> site.aggregate("sum", SqlType.FLOAT8, piece))
+                .toList();
+        Expr exactly = site.call(
+                "#statistic_of_sums",
+                Expr.text(name),
+                count,
+                site.call("#list_text", Core.array(SqlType.FLOAT8, sums)));
+        return site.clauses().window() != null
+                ? exactly
+                : Core.when(
+                        site.inline("$1 <= " + SMALL_GROUP, count),
+                        inTurn(
+                                site,
+                                name,
+                                site.aggregate("min", row(site).type().list(), row(site), Expr.integer(SMALL_GROUP))),
+                        exactly);
     }
-    return Stream.concat(pieces(site, product).stream().limit(3), Stream.of(excess)).toList();
-}
 
-private static List<Expr> halves(Site site, Expr value) {
-    Expr high = leading(site, value, 26);
-    return List.of(high, site.call("#minus", value, high));
-}
+    private static Expr row(Site site) {
+        List<Expr> values = site.arguments().stream()
+                .map(each -> site.cast(Choices.once(each), SqlType.FLOAT8))
+                .toList();
+        return values.size() == 1 ? values.getFirst() : Core.array(SqlType.FLOAT8, values);
+    }
 
-/** The value rounded to so many bits, by Veltkamp's method. */
-private static Expr leading(Site site, Expr value, int bits) {
-    Expr scaled = site.call("#times", value, new Expr.Constant(Math.scalb(1.0, Double.PRECISION - bits) + 1, SqlType.FLOAT8));
-    return site.call("#minus", scaled, site.call("#minus", scaled, value));
-}
+    private static Expr inTurn(Site site, String name, Expr rows) {
+        return site.call(
+                "#statistic",
+                Expr.text(name),
+                site.call("#list_text", rows),
+                new Expr.Constant(site.arguments().size() == 2, SqlType.BOOL));
+    }
 
-/** Whether the call is over a window that has an order or a frame. */
-private static boolean isFolded(Site site) {
-    Aggregate.Window window = site.clauses().window();
-    return window != null && !hasGivenOrder(site) && !(window.order().isEmpty() && window.frame().isEmpty());
-}
+    /**
+     * The three pieces of 18 bits that a value is the sum of, and the value itself. Where values are close, so that the difference of their
+     * sums is all that counts, billions of such pieces add up without rounding.
+     */
+    private static List<Expr> pieces(Site site, Expr value) {
+        Expr high = leading(site, value, 18);
+        Expr rest = site.call("#minus", value, high);
+        Expr middle = site.call("#minus", leading(site, value, 36), high);
+        return List.of(high, middle, site.call("#minus", rest, middle), value);
+    }
 
-private static Expr fold(Site site, String name, SqlType type) {
-    return new Aggregate(FOLD, type, Stream.concat(Stream.of(Expr.text(name)), site.arguments().stream()).toList(), site.clauses());
-}
+    /** The pieces of a rounded product, and by Dekker's method the negative of what the rounding lost. */
+    private static List<Expr> product(Site site, Expr first, Expr second) {
+        Expr product = site.call("#times", first, second);
+        Expr excess = product;
+        for (Expr left : halves(site, first)) {
+            for (Expr right : halves(site, second)) {
+                excess = site.call("#minus", excess, site.call("#times", left, right));
+            }
+        }
+        return Stream.concat(pieces(site, product).stream().limit(3), Stream.of(excess))
+                .toList();
+    }
 
-/** What a {@link #FOLD} gives, by collecting the frame of each row. */
-public static Expr foldEachFrame(Functions functions, Aggregate fold) {
-    String name = String.valueOf(fold.arguments().getFirst().constant());
-    Site site = complete(new Site(functions, fold.arguments().subList(1, fold.arguments().size()), fold.clauses()));
-    return name.startsWith("sum_")
-            ? site.call("#" + name, site.call("#list_text", collected(site, site.at(0))))
-            : inTurn(site, name, collected(site, row(site)));
-}
+    private static List<Expr> halves(Site site, Expr value) {
+        Expr high = leading(site, value, 26);
+        return List.of(high, site.call("#minus", value, high));
+    }
 
-/**
- * The aggregate that gives, as an array, what a {@link #FOLD} gives for each row of a partition.
- *
- * @param values its arguments, which are null in the rows that do not count
- * @param frame the number of the frame's last row, and how many it has
- */
-public static Expr foldPartition(Functions functions, Expr name, List<Expr> values, List<Expr> frame, Expr place) {
-    var site = new Site(functions, values, Aggregate.Clauses.NONE.ordered(List.of(SortKey.ascending(place))));
-    UnaryOperator<Expr> text = value -> site.call("#list_text", collected(site, value));
-    return site.call("#doubles", site.call("#over_frames", name, text.apply(values.getFirst()),
-            values.size() == 1 ? Expr.text("") : text.apply(values.getLast()), text.apply(Core.array(SqlType.INT8, frame))));
-}
+    /** The value rounded to so many bits, by Veltkamp's method. */
+    private static Expr leading(Site site, Expr value, int bits) {
+        Expr scaled = site.call(
+                "#times", value, new Expr.Constant(Math.scalb(1.0, Double.PRECISION - bits) + 1, SqlType.FLOAT8));
+        return site.call("#minus", scaled, site.call("#minus", scaled, value));
+    }
 
-/** The same call on the rows in which no argument is null. */
+    /** Whether the call is over a window that has an order or a frame. */
+    private static boolean isFolded(Site site) {
+        Aggregate.Window window = site.clauses().window();
+        return window != null
+                && !hasGivenOrder(site)
+                && !(window.order().isEmpty() && window.frame().isEmpty());
+    }
+
+    private static Expr fold(Site site, String name, SqlType type) {
+        return new Aggregate(
+                FOLD,
+                type,
+                Stream.concat(Stream.of(Expr.text(name)), site.arguments().stream())
+                        .toList(),
+                site.clauses());
+    }
+
+    /** What a {@link #FOLD} gives, by collecting the frame of each row. */
+    public static Expr foldEachFrame(Functions functions, Aggregate fold) {
+        String name = String.valueOf(fold.arguments().getFirst().constant());
+        Site site = complete(
+                new Site(functions, fold.arguments().subList(1, fold.arguments().size()), fold.clauses()));
+        return name.startsWith("sum_")
+                ? site.call("#" + name, site.call("#list_text", collected(site, site.at(0))))
+                : inTurn(site, name, collected(site, row(site)));
+    }
+
+    /**
+     * The aggregate that gives, as an array, what a {@link #FOLD} gives for each row of a partition.
+     *
+     * @param values its arguments, which are null in the rows that do not count
+     * @param frame the number of the frame's last row, and how many it has
+     */
+    public static Expr foldPartition(Functions functions, Expr name, List<Expr> values, List<Expr> frame, Expr place) {
+        var site = new Site(functions, values, Aggregate.Clauses.NONE.ordered(List.of(SortKey.ascending(place))));
+        UnaryOperator<Expr> text = value -> site.call("#list_text", collected(site, value));
+        return site.call(
+                "#doubles",
+                site.call(
+                        "#over_frames",
+                        name,
+                        text.apply(values.getFirst()),
+                        values.size() == 1 ? Expr.text("") : text.apply(values.getLast()),
+                        text.apply(Core.array(SqlType.INT8, frame))));
+    }
+
+    /** The same call on the rows in which no argument is null. */
     private static Site complete(Site site) {
         if (site.arguments().size() == 2) {
             AggregateFunctions.refuseDistinct(site, "double precision");
@@ -213,7 +255,8 @@ public static Expr foldPartition(Functions functions, Expr name, List<Expr> valu
         if (window == null) {
             return site.clauses().distinct() || !site.clauses().order().isEmpty();
         }
-        return window.frame().startsWith("ROWS") && !window.frame().contains("UNBOUNDED")
+        return window.frame().startsWith("ROWS")
+                && !window.frame().contains("UNBOUNDED")
                 && window.offsets().stream()
                         .allMatch(offset -> offset.constant() instanceof Long rows && rows <= MAX_FRAME_OFFSET);
     }

@@ -39,6 +39,7 @@ public final class FunctionTable {
         StatisticalFunctions.define(ALL);
         WindowFunctions.define(ALL);
         SystemFunctions.define(ALL);
+        MissingForms.define(ALL);
     }
 
     private final Map<String, List<Overload>> overloads = new HashMap<>();

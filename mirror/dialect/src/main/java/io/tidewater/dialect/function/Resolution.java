@@ -71,7 +71,8 @@ final class Resolution {
     }
 
     static PgException missing(String name, boolean operator, List<SqlType> types) {
-        if (types.stream().anyMatch(type -> type.is(Kind.OPAQUE) || type.scalar().is(Kind.RECORD))) {
+        if (types.stream()
+                .anyMatch(type -> type.is(Kind.OPAQUE) || type.scalar().is(Kind.RECORD))) {
             return PgException.unsupported(describe(name, operator, types));
         }
         return new PgException(SqlState.UNDEFINED_FUNCTION, describe(name, operator, types) + " does not exist")

@@ -35,7 +35,7 @@ final class TextFunctions {
                 .fast("CAST(length($0) AS INTEGER)")
                 .java((String s) -> Texts.length(s));
         table.scalar("octet_length(T) int4").over("text bpchar").sql("CAST(strlen($0) AS INTEGER)");
-        table.scalar("bit_length(text)").as("octet_length($1) * 8");
+        table.scalar("bit_length(T)").over("text bytea").as("octet_length($1) * 8");
         table.scalar("reverse(text) text")
                 .java((String s) -> new StringBuilder(s).reverse().toString());
         table.scalar("repeat(text, int4) text").java((String s, Long count) -> Texts.repeat(s, count));
@@ -94,6 +94,14 @@ final class TextFunctions {
                         "CASE WHEN $2 < 0 AND $0 || $1 IS NOT NULL THEN " + EngineErrors.raise(Texts.negativeLength())
                                 + " WHEN $1 >= 1 THEN substring($0, $1, $2) WHEN $1::BIGINT + $2 > 0 THEN left($0, $1 + $2 - 1) WHEN $1::BIGINT + $2 <= 0 THEN left($0, 0) END")
                 .java((String s, Long from, Long count) -> Texts.substring(s, from, count));
+        table.scalar("substring(text, text, text)").as("substring($1, similar_to_escape(\"#undivided\"($2, $3), $3))");
+        table.scalar("#undivided(text, text) text").java((String pattern, String escape) -> {
+            if (!escape.isEmpty() && pattern.contains(escape + '"')) {
+                throw PgException.unsupported("extracting a part of a SIMILAR pattern")
+                        .withHint("Use a regular expression.");
+            }
+            return pattern;
+        });
         table.scalar("left(text, int4) text")
                 .fast("left($0, $1)")
                 .java((String s, Long n) -> Texts.slice(s, 1, 1 + (n < 0 ? Texts.length(s) + n : n)));
@@ -119,6 +127,11 @@ final class TextFunctions {
 
     private static void bytes(FunctionTable table) {
         table.scalar("length octet_length(bytea) int4").sql("CAST(octet_length($0) AS INTEGER)");
+        table.scalar("substr substring(bytea, int4)").as("substr($1, CASE WHEN $2 < 1 THEN 1 ELSE $2 END, length($1))");
+        table.scalar("substr substring(bytea, int4, int4) bytea")
+                .java((String data, Long from, Long count) -> ValueText.bytea(
+                        Texts.substring(new String(ValueText.bytes(data), StandardCharsets.ISO_8859_1), from, count)
+                                .getBytes(StandardCharsets.ISO_8859_1)));
         table.scalar("||(bytea, bytea) bytea").sql("CAST($0 || $1 AS BLOB)");
         table.scalar("convert_to(text, text) bytea")
                 .java((String text, String encoding) -> ValueText.bytea(text.getBytes(utf8(encoding))));

@@ -1,10 +1,8 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Operation;
-
 import io.tidewater.dialect.plan.Call;
-
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
@@ -19,10 +17,11 @@ import java.util.Optional;
 
 /** The clock, and making, comparing and formatting dates and times. */
 public final class TimeFunctions {
-/** The engine's function that reads the clock. Its random argument keeps rows from sharing a call. */
-public static final String CLOCK_FUNCTION = "pg_clock";
+    /** The engine's function that reads the clock. Its random argument keeps rows from sharing a call. */
+    public static final String CLOCK_FUNCTION = "pg_clock";
 
-private static final Operation CLOCK = Operation.sql("clock", "make_timestamp(" + CLOCK_FUNCTION + "(random()))").with(Operation.Trait.VOLATILE);
+    private static final Operation CLOCK = Operation.sql("clock", "make_timestamp(" + CLOCK_FUNCTION + "(random()))")
+            .with(Operation.Trait.VOLATILE);
     private static final String TIMESTAMPS = "timestamp timestamptz";
 
     private TimeFunctions() {}
@@ -30,7 +29,7 @@ private static final Operation CLOCK = Operation.sql("clock", "make_timestamp(" 
     static void define(FunctionTable table) {
         table.scalar("now current_timestamp transaction_timestamp()").by(_ -> new Expr.Clock(false));
         table.scalar("statement_timestamp()").by(_ -> new Expr.Clock(true));
-table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
+        table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
         table.scalar("current_date()").as("now()::date");
         table.scalar("localtimestamp()").as("now()::timestamp");
         table.scalar("localtime()").as("now()::time");
@@ -41,6 +40,7 @@ table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
                 .java((Long at, Long digits) -> Timestamps.round(at, digits, DateTimes.EPOCH_2000_MICROS));
         table.scalar("#round_time(time, int4) time").java((Long at, Long digits) -> Timestamps.round(at, digits, 0));
         table.scalar("isfinite(T) bool").over("date " + TIMESTAMPS).sql("isfinite($0)");
+        table.scalar("isfinite(interval)").as("CASE WHEN $1 IS NOT NULL THEN true END");
         table.scalar("age(timestamp, timestamp) interval")
                 .java((Long later, Long earlier) -> Timestamps.age(later, earlier));
         table.scalar("age(timestamptz, timestamptz)").as("age($1::timestamp, $2::timestamp)");
@@ -49,8 +49,8 @@ table.scalar("clock_timestamp()").by(_ -> Call.of(CLOCK, SqlType.TIMESTAMPTZ));
                 .over(TIMESTAMPS + " time")
                 .as("($1, $1 + $2) OVERLAPS ($3, $3 + $4)");
         table.scalar("overlaps(T, interval, T, T)").over(TIMESTAMPS + " time").as("($1, $1 + $2) OVERLAPS ($3, $4)");
-table.scalar("overlaps(T, T, T, interval)").over(TIMESTAMPS + " time").as("($1, $2) OVERLAPS ($3, $3 + $4)");
-table.scalar("overlaps(T, T, T, T)").over(TIMESTAMPS + " time").as("""
+        table.scalar("overlaps(T, T, T, interval)").over(TIMESTAMPS + " time").as("($1, $2) OVERLAPS ($3, $3 + $4)");
+        table.scalar("overlaps(T, T, T, T)").over(TIMESTAMPS + " time").as("""
                 CASE WHEN least($1, $2) > least($3, $4) THEN least($1, $2) < greatest($3, $4) OR NULL AND num_nulls($1, $2, $3, $4) > 0
                   WHEN least($1, $2) < least($3, $4) THEN least($3, $4) < greatest($1, $2) OR NULL AND num_nulls($1, $2, $3, $4) > 0
                   WHEN num_nulls($1, $2, $3, $4) = 0 THEN true END""");

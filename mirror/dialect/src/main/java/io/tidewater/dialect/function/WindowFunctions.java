@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
@@ -37,7 +39,14 @@ final class WindowFunctions {
                     .by(site -> site.aggregate(name, site.at(0).type(), site.at(0), site.at(1)));
             table.window(name + "(T, int4, T)")
                     .over("E E[]")
-                    .by(site -> site.aggregate(name, site.at(0).type(), site.at(0), site.at(1), site.at(2)));
+                    // The engine forgets the type of a value that it finds to be always null, and casts the default to
+                    // integer.
+                    .by(site -> site.aggregate(
+                            name,
+                            site.at(0).type(),
+                            Call.of(Core.CONVERT, site.at(0).type(), site.at(0)),
+                            site.at(1),
+                            site.at(2)));
         }
     }
 

@@ -71,11 +71,11 @@ public sealed interface Plan {
     }
 
     /** The slots that expressions read, also within their subqueries. */
-static Set<Slot> slotsReadBy(List<Expr> values) {
-    return Select.of(Values.ONE_ROW, values, List.of()).outerSlots();
-}
+    static Set<Slot> slotsReadBy(List<Expr> values) {
+        return Select.of(Values.ONE_ROW, values, List.of()).outerSlots();
+    }
 
-default boolean isVolatile() {
+    default boolean isVolatile() {
         List<Plan> steps = new ArrayList<>();
         walk(steps::add);
         return steps.stream()

@@ -1,22 +1,20 @@
 package io.tidewater.dialect.render;
 
-import java.util.function.Supplier;
-
-import java.util.ArrayList;
-import java.util.List;
-
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Writes common tables. The engine loses columns when it flattens a subquery that defines one, so they all stand at the
@@ -26,10 +24,10 @@ final class CommonTables {
     /** A chain of tables that each use the last one twice would double at every link. */
     private static final int MAX_COPIES = 1000;
 
-/** The engine's time to plan doubles with each grouping or subquery within another, unless a materialized table parts them. */
-private static final int USUAL_DEPTH = 6;
+    /** The engine's time to plan doubles with each grouping or subquery within another, unless a materialized table parts them. */
+    private static final int USUAL_DEPTH = 6;
 
-private static final int MAX_DEPTH = 18;
+    private static final int MAX_DEPTH = 18;
 
     private final PlanWriter plans;
     private final Map<CommonTable, String> names = new HashMap<>();
@@ -39,12 +37,12 @@ private static final int MAX_DEPTH = 18;
 
     private final Set<CommonTable> copied = new HashSet<>();
     private final Map<CommonTable, Integer> depths = new HashMap<>();
-/** The definitions of deep steps, each after those that it reads. */
-private final List<String> parted = new ArrayList<>();
+    /** The definitions of deep steps, each after those that it reads. */
+    private final List<String> parted = new ArrayList<>();
 
-private int copies;
-private int depth;
-private int partings;
+    private int copies;
+    private int depth;
+    private int partings;
 
     CommonTables(PlanWriter plans) {
         this.plans = plans;
@@ -53,8 +51,8 @@ private int partings;
     /** The table as an item of a FROM clause. */
     String item(CommonTable table) {
         if (recurring.contains(table) || isIndependent(table.plan())) {
-depths.merge(table, depth, Math::max);
-return name(table);
+            depths.merge(table, depth, Math::max);
+            return name(table);
         } else if (++copies > MAX_COPIES) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query is too complex");
         } else if (table.plan().isVolatile()) {
@@ -68,32 +66,33 @@ return name(table);
     }
 
     /** Writes a grouping or a subquery, as a table of its own if it lies deep. */
-String deeper(Plan step, Supplier<String> writer) {
-    int outer = depth;
-    boolean parts = outer >= USUAL_DEPTH && isIndependent(step);
-    if (!parts && outer >= MAX_DEPTH) {
-        throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query nests too many correlated subqueries and groupings");
+    String deeper(Plan step, Supplier<String> writer) {
+        int outer = depth;
+        boolean parts = outer >= USUAL_DEPTH && isIndependent(step);
+        if (!parts && outer >= MAX_DEPTH) {
+            throw new PgException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "the query nests too many correlated subqueries and groupings");
+        }
+        depth = parts ? 1 : outer + 1;
+        String query = writer.get();
+        depth = outer;
+        if (!parts) {
+            return query;
+        }
+        String name = "p" + partings++;
+        parted.add(name + " AS MATERIALIZED (" + query + ")");
+        return "SELECT * FROM " + name;
     }
-    depth = parts ? 1 : outer + 1;
-    String query = writer.get();
-    depth = outer;
-    if (!parts) {
-        return query;
-    }
-    String name = "p" + partings++;
-    parted.add(name + " AS MATERIALIZED (" + query + ")");
-    return "SELECT * FROM " + name;
-}
 
-/** The WITH clause of a statement whose body has been written. A table is written after all that use it. */
+    /** The WITH clause of a statement whose body has been written. A table is written after all that use it. */
     String with(Plan statement) {
         Deque<String> definitions = new ArrayDeque<>(parted);
         for (CommonTable table : statement.commonTables().reversed()) {
             if (names.containsKey(table) && !copied.contains(table)) {
                 parted.clear();
-depth = depths.getOrDefault(table, 0);
-definitions.addFirst(definition(table));
-parted.reversed().forEach(definitions::addFirst);
+                depth = depths.getOrDefault(table, 0);
+                definitions.addFirst(definition(table));
+                parted.reversed().forEach(definitions::addFirst);
             }
         }
         return definitions.isEmpty() ? "" : "WITH RECURSIVE " + String.join(", ", definitions) + " ";
@@ -110,19 +109,21 @@ parted.reversed().forEach(definitions::addFirst);
         }
     }
 
-    private boolean isIndependent(Plan plan) { return !plan.isCorrelated() && Collections.disjoint(plan.commonTables(), recurring);
+    private boolean isIndependent(Plan plan) {
+        return !plan.isCorrelated() && Collections.disjoint(plan.commonTables(), recurring);
     }
 
     /** Whether the rows come one round at a time from a recursion, which may have no end. */
-boolean streamsRecursion(Plan plan) {
-    return switch (plan) {
-        case Plan.Reference(CommonTable table, var _) -> table.isRecursive() ? !recurring.contains(table) : streamsRecursion(table.plan());
-        case Plan.Select select -> streamsRecursion(select.from());
-        default -> false;
-    };
-}
+    boolean streamsRecursion(Plan plan) {
+        return switch (plan) {
+            case Plan.Reference(CommonTable table, var _) ->
+                table.isRecursive() ? !recurring.contains(table) : streamsRecursion(table.plan());
+            case Plan.Select select -> streamsRecursion(select.from());
+            default -> false;
+        };
+    }
 
-private String name(CommonTable table) {
+    private String name(CommonTable table) {
         return names.computeIfAbsent(table, _ -> "w" + names.size());
     }
 

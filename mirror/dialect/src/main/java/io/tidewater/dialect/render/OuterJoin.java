@@ -1,23 +1,21 @@
 package io.tidewater.dialect.render;
 
 import com.google.common.collect.Iterables;
-
-import java.util.Comparator;
-import io.tidewater.dialect.syntax.Source;
-
-import java.util.Set;
-import io.tidewater.dialect.shape.Harmless;
-import java.util.Optional;
 import io.tidewater.dialect.plan.Comparison;
-import java.util.stream.Stream;
-import io.tidewater.dialect.plan.Slot;
-import java.util.stream.Collectors;
-import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.shape.Harmless;
+import io.tidewater.dialect.syntax.Source;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The engine hashes an outer join only if each of its conditions compares the two sides, and otherwise tests every pair
@@ -48,7 +46,7 @@ record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
             boolean filtersPadded = (!join.keepsRight() && readsOnly(test, join.right()))
                     || (!join.keepsLeft() && readsOnly(test, join.left()));
             boolean oneSided = readsOnly(test, join.left()) || readsOnly(test, join.right());
-if (compares(test, join) || filtersPadded) {
+            if (compares(test, join) || filtersPadded) {
                 joining.add(test);
             } else if (oneSided && !key.isCallOf(Core.NOT) && Harmless.cannotFail(test) && test.isRepeatable()) {
                 key = guarded(key, test, readsOnly(test, join.left()) ? join.left() : join.right());
@@ -66,7 +64,13 @@ if (compares(test, join) || filtersPadded) {
      *
      * @param columns by side, those that are read of it
      */
-    String write(String name, String left, String right, String joiningSql, String laterSql, Function<Plan, List<String>> columns) {
+    String write(
+            String name,
+            String left,
+            String right,
+            String joiningSql,
+            String laterSql,
+            Function<Plan, List<String>> columns) {
         String shown = Stream.concat(
                         columns.apply(join.left()).stream().map(column -> shown(name, "right", column)),
                         columns.apply(join.right()).stream().map(column -> shown(name, "left", column)))
@@ -74,7 +78,6 @@ if (compares(test, join) || filtersPadded) {
         return SQL.formatted(
                 name,
                 shown.isEmpty() ? "1" : shown,
-                
                 join.keepsLeft() ? lone(name, "left") : "false",
                 join.keepsRight() ? lone(name, "right") : "false",
                 laterSql,
@@ -97,7 +100,8 @@ if (compares(test, join) || filtersPadded) {
 
     /** A key that is null where its row fails the test finds no pair. */
     private static Expr guarded(Expr equality, Expr test, Plan side) {
-        return equality.map(operand -> readsOnly(operand, side) ? Core.when(test, operand, Expr.nothing(operand.type())) : operand);
+        return equality.map(
+                operand -> readsOnly(operand, side) ? Core.when(test, operand, Expr.nothing(operand.type())) : operand);
     }
 
     private static boolean isEquality(Expr test) {
@@ -106,7 +110,8 @@ if (compares(test, join) || filtersPadded) {
     }
 
     private static boolean compares(Expr test, Plan.Join join) {
-        Expr bare = test.isCallOf(Core.NOT) && isEquality(test) ? test.children().getFirst() : test;
+        Expr bare =
+                test.isCallOf(Core.NOT) && isEquality(test) ? test.children().getFirst() : test;
         return (Comparison.of(bare).isPresent() || bare.isCallOf(Core.IS_DISTINCT))
                 && Stream.of(join.left(), join.right())
                         .allMatch(side -> bare.children().stream().anyMatch(operand -> readsOnly(operand, side)));

@@ -92,9 +92,12 @@ final class OuterValues {
         return texts.isEmpty() ? item : "(SELECT *, " + texts + " FROM " + item + ")";
     }
 
-/** The slot's column, and those that stand beside it. */
-Stream<String> columnsOf(Slot slot, String name) {
-    return Stream.of(name, spelled.containsKey(slot) ? name + "_text" : "", salted.containsKey(slot) ? name + "_salt" : "")
-            .filter(column -> !column.isEmpty());
-}
+    /** The slot's column, and those that stand beside it. */
+    Stream<String> columnsOf(Slot slot, String name) {
+        return Stream.of(
+                        name,
+                        spelled.containsKey(slot) ? name + "_text" : "",
+                        salted.containsKey(slot) ? name + "_salt" : "")
+                .filter(column -> !column.isEmpty());
+    }
 }

@@ -28,7 +28,7 @@ public final class PlanWriter {
     private final OuterValues outerValues = new OuterValues();
 
     private final BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine;
-private int joins;
+    private int joins;
 
     /** @param leftToEngine given a FROM and its WHERE, returns the conjuncts that no scan takes over */
     public PlanWriter(BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) {
@@ -102,21 +102,27 @@ private int joins;
     }
 
     private String join(Plan.Join join) {
-OuterJoin split = OuterJoin.of(join);
-List<Slot> shown = join.slots().stream().filter(used::containsKey).toList();
-String later = expressions.conditions(split.later());
-String on = expressions.withoutSubqueries(() -> expressions.conditions(split.joining()));
+        OuterJoin split = OuterJoin.of(join);
+        List<Slot> shown = join.slots().stream().filter(used::containsKey).toList();
+        String later = expressions.conditions(split.later());
+        String on = expressions.withoutSubqueries(() -> expressions.conditions(split.joining()));
 
-String right = outerValues.within(
+        String right = outerValues.within(
                 join.right(),
                 () -> join.right() instanceof Plan.Join ? "(" + item(join.right()) + ")" : item(join.right()));
         String left = item(join.left());
         if (!later.isEmpty()) {
-    return split.write("j" + joins++, left, right, on, later, side -> side.slots().stream()
-            .filter(shown::contains)
-            .flatMap(slot -> outerValues.columnsOf(slot, use(slot)))
-            .toList());
-} else if (on.isEmpty() && join.type() == Source.JoinType.INNER) {
+            return split.write(
+                    "j" + joins++,
+                    left,
+                    right,
+                    on,
+                    later,
+                    side -> side.slots().stream()
+                            .filter(shown::contains)
+                            .flatMap(slot -> outerValues.columnsOf(slot, use(slot)))
+                            .toList());
+        } else if (on.isEmpty() && join.type() == Source.JoinType.INNER) {
             return left + " CROSS JOIN " + right;
         }
         return left + " " + join.type() + " JOIN " + right + " ON " + (on.isEmpty() ? "true" : on);
@@ -125,10 +131,14 @@ String right = outerValues.within(
     String query(Plan plan) {
         return switch (plan) {
             case Plan.Select select -> select(Partitions.keptApart(select));
-            case Plan.Grouping grouping -> commonTables.deeper(grouping, () ->
-CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream().map(this::grouping).collect(Collectors.joining(" UNION ALL ")));
+            case Plan.Grouping grouping ->
+                commonTables.deeper(
+                        grouping,
+                        () -> CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream()
+                                .map(this::grouping)
+                                .collect(Collectors.joining(" UNION ALL ")));
 
-case Plan.Combination combination -> combination(combination);
+            case Plan.Combination combination -> combination(combination);
             case Plan.Values values -> values(values);
             case Plan.Reference reference -> reference(reference);
             case Plan.Series series ->
@@ -162,15 +172,15 @@ case Plan.Combination combination -> combination(combination);
 
     private String rows(Plan from, List<Expr> where) {
         String test = expressions.conditions(leftToEngine.apply(from, where));
-if (!test.isEmpty() && commonTables.streamsRecursion(from)) {
-    // A filter keeps a few rows back until more come, so a LIMIT or EXISTS would not stop the recursion.
-    return " FROM (SELECT *, unnest(CASE WHEN " + test + " THEN [true] END) FROM " + item(from) + ")";
-}
-String condition = clause(" WHERE ", test);
-return from.equals(Plan.Values.ONE_ROW) ? condition : " FROM " + item(from) + condition;
-}
+        if (!test.isEmpty() && commonTables.streamsRecursion(from)) {
+            // A filter keeps a few rows back until more come, so a LIMIT or EXISTS would not stop the recursion.
+            return " FROM (SELECT *, unnest(CASE WHEN " + test + " THEN [true] END) FROM " + item(from) + ")";
+        }
+        String condition = clause(" WHERE ", test);
+        return from.equals(Plan.Values.ONE_ROW) ? condition : " FROM " + item(from) + condition;
+    }
 
-private String projections(List<Projection> projections) {
+    private String projections(List<Projection> projections) {
         return projections.stream()
                 .map(each -> typed(each.value()) + (each.value().equals(each.slot()) ? "" : " AS " + use(each.slot())))
                 .collect(Collectors.joining(", "));

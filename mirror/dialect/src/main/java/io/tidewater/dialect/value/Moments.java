@@ -1,26 +1,23 @@
 package io.tidewater.dialect.value;
 
-import java.util.BitSet;
-import java.util.StringJoiner;
-
-import java.math.MathContext;
-
-import java.math.BigDecimal;
-import java.util.Arrays;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The sums from which PostgreSQL computes every statistic of floats, and its very steps to them. */
 public record Moments(double n, double sx, double sxx, double sy, double syy, double sxy) {
     private static final Splitter NUMBERS =
             Splitter.on(CharMatcher.anyOf("[], ")).omitEmptyStrings();
-private static final Moments NONE = new Moments(0, 0, 0, 0, 0, 0);
-private static final MathContext FINE = new MathContext(60);
+    private static final Moments NONE = new Moments(0, 0, 0, 0, 0, 0);
+    private static final MathContext FINE = new MathContext(60);
 
     /** @param list the engine's text for a list of doubles, or of pairs [y, x] */
     public static Moments of(String list, boolean pairs) {
@@ -33,108 +30,120 @@ private static final MathContext FINE = new MathContext(60);
     }
 
     /**
- * Without rounding on the way.
- *
- * @param sums four for each of x, y, x², y² and xy: three that add up to it, and then for a value its rounded sum, and
- *     for a product what the three have too much
- */
-public static Moments ofSums(long count, String sums) {
-    double[] parts = numbers(sums);
-    boolean finiteX = Double.isFinite(parts[3]);
-    boolean finiteY = Double.isFinite(parts[7]);
-    return new Moments(count, parts[3], finiteX ? spread(count, parts, 8, 0, 0) : Double.NaN,
-            parts[7], finiteY ? spread(count, parts, 12, 4, 4) : Double.NaN,
-            finiteX && finiteY ? spread(count, parts, 16, 0, 4) : Double.NaN);
-}
-
-/** The sum of the products of two values' distances from their means, by where the parts of their sums begin. */
-private static double spread(long count, double[] parts, int product, int first, int second) {
-    BigDecimal products = exact(parts, product, 3).subtract(exact(parts, product + 3, 1));
-    BigDecimal spread = products.subtract(exact(parts, first, 3).multiply(exact(parts, second, 3)).divide(BigDecimal.valueOf(count), FINE));
-    // What is left of equal values is the rounding of the fourth sum.
-    return spread.abs().compareTo(products.abs().scaleByPowerOfTen(-26)) <= 0 ? 0 : spread.doubleValue();
-}
-
-private static BigDecimal exact(double[] parts, int from, int count) {
-    if (!Arrays.stream(parts, from, from + count).allMatch(Double::isFinite)) {
-        throw PgException.unsupported("a statistic of many floats beyond 1e140");
-    }
-    return Arrays.stream(parts, from, from + count).mapToObj(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
-}
-
-/**
- * An aggregate over the frame of each row of a partition. As in PostgreSQL, it goes on from the last frame if that began
- * at the same row, and otherwise starts again. All lists are the engine's text.
- *
- * @param xs empty for an aggregate of one argument
- * @param frames for each row the number of its frame's last row, and how many rows that has
- */
-public static String overFrames(String name, String ys, String xs, String frames) {
-    BitSet absent = nulls(ys);
-    absent.or(nulls(xs));
-    boolean pairs = !xs.isEmpty();
-    double[] y = numbers(ys);
-    double[] x = pairs ? numbers(xs) : y;
-    double[] bounds = numbers(frames);
-    boolean summed = name.startsWith("sum_");
-    boolean real = name.equals("sum_float4");
-    var results = new StringJoiner(",", "[", "]");
-    Moments state = NONE;
-    int start = 0;
-    int next = 0;
-    for (int row = 0; row < y.length; row++) {
-        int end = (int) bounds[2 * row];
-        int first = end - (int) bounds[2 * row + 1];
-        if (first != start || end < next) {
-            state = NONE;
-            start = first;
-            next = first;
+     * Without rounding on the way.
+     *
+     * @param sums four each for x and x², and of a pair for y, y² and xy: three that add up to it, and then for a value its rounded sum, and
+     *     for a product what the three have too much
+     */
+    public static Moments ofSums(long count, String sums) {
+        double[] parts = numbers(sums);
+        double sxx = Double.isFinite(parts[3]) ? spread(count, parts, 4, 0, 0) : Double.NaN;
+        if (parts.length == 8) {
+            return new Moments(count, parts[3], sxx, parts[3], sxx, sxx);
         }
-        for (; next < end; next++) {
-            if (!absent.get(next)) {
-                state = summed ? state.plus(y[next], real) : state.plus(y[next], x[next], pairs);
+        double syy = Double.isFinite(parts[11]) ? spread(count, parts, 12, 8, 8) : Double.NaN;
+        return new Moments(
+                count,
+                parts[3],
+                sxx,
+                parts[11],
+                syy,
+                Double.isNaN(sxx + syy) ? Double.NaN : spread(count, parts, 16, 0, 8));
+    }
+
+    /** The sum of the products of two values' distances from their means, by where the parts of their sums begin. */
+    private static double spread(long count, double[] parts, int product, int first, int second) {
+        BigDecimal products = exact(parts, product, 3).subtract(exact(parts, product + 3, 1));
+        BigDecimal spread = products.subtract(
+                exact(parts, first, 3).multiply(exact(parts, second, 3)).divide(BigDecimal.valueOf(count), FINE));
+        // What is left of equal values is the rounding of the fourth sum.
+        return spread.abs().compareTo(products.abs().scaleByPowerOfTen(-26)) <= 0 ? 0 : spread.doubleValue();
+    }
+
+    private static BigDecimal exact(double[] parts, int from, int count) {
+        if (!Arrays.stream(parts, from, from + count).allMatch(Double::isFinite)) {
+            throw PgException.unsupported("a statistic of many floats beyond 1e140");
+        }
+        return Arrays.stream(parts, from, from + count)
+                .mapToObj(BigDecimal::new)
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    /**
+     * An aggregate over the frame of each row of a partition. As in PostgreSQL, it goes on from the last frame if that began
+     * at the same row, and otherwise starts again. All lists are the engine's text.
+     *
+     * @param xs empty for an aggregate of one argument
+     * @param frames for each row the number of its frame's last row, and how many rows that has
+     */
+    public static String overFrames(String name, String ys, String xs, String frames) {
+        BitSet absent = nulls(ys);
+        absent.or(nulls(xs));
+        boolean pairs = !xs.isEmpty();
+        double[] y = numbers(ys);
+        double[] x = pairs ? numbers(xs) : y;
+        double[] bounds = numbers(frames);
+        boolean summed = name.startsWith("sum_");
+        boolean real = name.equals("sum_float4");
+        var results = new StringJoiner(",", "[", "]");
+        Moments state = NONE;
+        int start = 0;
+        int next = 0;
+        for (int row = 0; row < y.length; row++) {
+            int end = (int) bounds[2 * row];
+            int first = end - (int) bounds[2 * row + 1];
+            if (first != start || end < next) {
+                state = NONE;
+                start = first;
+                next = first;
             }
+            for (; next < end; next++) {
+                if (!absent.get(next)) {
+                    state = summed ? state.plus(y[next], real) : state.plus(y[next], x[next], pairs);
+                }
+            }
+            Double result = !summed ? state.statistic(name) : state.n == 0 ? null : Double.valueOf(state.sx);
+            results.add(result == null ? "NULL" : result.toString());
         }
-        Double result = !summed ? state.statistic(name) : state.n == 0 ? null : Double.valueOf(state.sx);
-        results.add(result == null ? "NULL" : result.toString());
+        return results.toString();
     }
-    return results.toString();
-}
 
-private static double[] numbers(String list) {
-    return NUMBERS.splitToStream(list).mapToDouble(number -> number.equals("NULL") ? 0 : parse(number)).toArray();
-}
-
-private static BitSet nulls(String list) {
-    var nulls = new BitSet();
-    int index = 0;
-    for (String number : NUMBERS.split(list)) {
-        nulls.set(index++, number.equals("NULL"));
+    private static double[] numbers(String list) {
+        return NUMBERS.splitToStream(list)
+                .mapToDouble(number -> number.equals("NULL") ? 0 : parse(number))
+                .toArray();
     }
-    return nulls;
-}
 
-/** Only the sum. */
-private Moments plus(double term, boolean real) {
-    return new Moments(n + 1, add(n == 0 ? -0.0 : sx, term, real), 0, 0, 0, 0);
-}
-
-private static double add(double sum, double term, boolean real) {
-    double result = real ? (float) sum + (float) term : sum + term;
-    if (Double.isFinite(sum) && Double.isFinite(term) && Double.isInfinite(result)) {
-        throw overflow();
+    private static BitSet nulls(String list) {
+        var nulls = new BitSet();
+        int index = 0;
+        for (String number : NUMBERS.split(list)) {
+            nulls.set(index++, number.equals("NULL"));
+        }
+        return nulls;
     }
-    return result;
-}
 
-/** The sum of a list, rounded after each value to a real or to a double. */
+    /** Only the sum. */
+    private Moments plus(double term, boolean real) {
+        return new Moments(n + 1, add(n == 0 ? -0.0 : sx, term, real), 0, 0, 0, 0);
+    }
+
+    private static double add(double sum, double term, boolean real) {
+        double result = real ? (float) sum + (float) term : sum + term;
+        if (Double.isFinite(sum) && Double.isFinite(term) && Double.isInfinite(result)) {
+            throw overflow();
+        }
+        return result;
+    }
+
+    /** The sum of a list, rounded after each value to a real or to a double. */
     public static double sum(String list, boolean real) {
         double sum = -0.0;
         for (String number : NUMBERS.split(list)) {
             sum = add(sum, real ? Float.parseFloat(inJava(number)) : parse(number), real);
-}
+        }
 
-return sum;
+        return sum;
     }
 
     private static double parse(String number) {

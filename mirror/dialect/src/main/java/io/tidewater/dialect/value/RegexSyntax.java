@@ -60,7 +60,7 @@ final class RegexSyntax {
 
     private boolean repeatsCaptures;
     private boolean nests;
-private boolean repeatsVaryingGroup;
+    private boolean repeatsVaryingGroup;
 
     /** @param newlines whether anchors match at line breaks, and wildcards do not cross them */
     RegexSyntax(String source, boolean newlines, boolean anyCase, Collation collation) {
@@ -159,7 +159,7 @@ private boolean repeatsVaryingGroup;
                     && CAPTURE.matcher(group).find()
                     && !splitsOneWay(group);
             repeatsVaryingGroup |= CAPTURE.matcher(group).find() && !splitsOneWay(group);
-nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
+            nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
             greedy += !fixed && quantifier.group(1).isEmpty() ? 1 : 0;
             lazy += quantifier.group(1).length();
             java.append(quantifier.group());
@@ -303,14 +303,14 @@ nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
     }
 
     /** Java forgets a repetition that matched nothing, and may divide a text among the others in another way. */
-private String backReference(int digit) {
-    if (repeatsVaryingGroup) {
-        throw PgException.unsupported("a back reference after a group that repeats and whose length varies");
+    private String backReference(int digit) {
+        if (repeatsVaryingGroup) {
+            throw PgException.unsupported("a back reference after a group that repeats and whose length varies");
+        }
+        return (anyCase ? "(?iu:\\" : "(?:\\") + Character.toString(digit) + ")";
     }
-    return (anyCase ? "(?iu:\\" : "(?:\\") + Character.toString(digit) + ")";
-}
 
-private static String literal(int c) {
+    private static String literal(int c) {
         return "\\x{" + Integer.toHexString(c) + "}";
     }
 

@@ -100,7 +100,7 @@ public final class Timestamps {
     /** The zone with a Java id, which is how zones are passed to functions. */
     public static ZoneId zone(String id) {
         ZoneId known = ZONES.get(id);
-        return known != null ? known : ZONES.computeIfAbsent(id, ZoneId::of);
+        return known != null ? known : ZONES.computeIfAbsent(id, TimeZones::ofId);
     }
 
     /** The Java id of the zone that PostgreSQL knows by a name. */
@@ -216,8 +216,10 @@ public final class Timestamps {
     }
 
     public static long ofTime(long hour, long minute, double second) {
-        long micros = hour * HOUR + minute * MINUTE + Intervals.nearest(second * SECOND);
-        if (hour < 0 || minute < 0 || minute > 59 || second < 0 || second > 60 || micros > DAY) {
+        long rounded = Intervals.nearest(second * SECOND);
+        long micros = hour * HOUR + minute * MINUTE + rounded;
+        if (hour < 0 || minute < 0 || minute > 59 || rounded < 0 || rounded > MINUTE || micros > DAY) {
+
             throw new PgException(SqlState.DATETIME_FIELD_OVERFLOW, "time field value out of range");
         }
         return micros;

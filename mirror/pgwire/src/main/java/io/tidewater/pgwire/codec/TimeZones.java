@@ -2,7 +2,6 @@ package io.tidewater.pgwire.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Splitter;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRulesProvider;
@@ -19,19 +18,8 @@ public final class TimeZones {
     private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,4})?");
     private static final Map<String, String> NAMES = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    /** Abbreviations stand for fixed offsets, here in minutes, whatever the date. */
-    private static final Map<String, Integer> ABBREVIATIONS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-
     static {
         ZoneId.getAvailableZoneIds().forEach(name -> NAMES.put(name, name));
-        Splitter.on(' ')
-                .withKeyValueSeparator('=')
-                .split("Z=0 ZULU=0 UT=0 UTC=0 UCT=0 GMT=0 WET=0 BST=60 CET=60 MET=60 WAT=60 CEST=120 MEST=120 EET=120"
-                        + " SAST=120 IST=120 EEST=180 EAT=180 PKT=300 HKT=480 AWST=480 JST=540 KST=540 ACST=570"
-                        + " AEST=600 ACDT=630 AEDT=660 NZST=720 NZDT=780 NDT=-150 ADT=-180 BRT=-180 NST=-210 AST=-240"
-                        + " EDT=-240 EST=-300 CDT=-300 CST=-360 MDT=-360 MST=-420 PDT=-420 PST=-480 AKDT=-480"
-                        + " AKST=-540 HST=-600")
-                .forEach((name, minutes) -> ABBREVIATIONS.put(name, Integer.parseInt(minutes)));
     }
 
     private TimeZones() {}
@@ -41,8 +29,12 @@ public final class TimeZones {
      * offset such as {@code UTC+2}, which lies west of Greenwich.
      */
     public static Optional<ZoneId> find(String name) {
-        Integer minutes = ABBREVIATIONS.get(name);
-        return minutes != null ? Optional.of(ZoneOffset.ofTotalSeconds(minutes * 60)) : regionOrOffset(name);
+        return ZoneAbbreviations.find(name).or(() -> regionOrOffset(name));
+    }
+
+    /** The zone whose {@link ZoneId#getId id} this is, of one that was found here in any process. */
+    public static ZoneId ofId(String id) {
+        return ZoneAbbreviations.ofId(id);
     }
 
     /** The release of the time zone database that every answer follows, such as {@code 2026a}. It comes with the JDK. */

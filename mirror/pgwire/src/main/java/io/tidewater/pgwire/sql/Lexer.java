@@ -127,10 +127,10 @@ public final class Lexer {
     private Token word(int start) {
         char prefix = Ascii.toLowerCase(peek(0));
         if (peek(1) == '\'' && prefix == 'n') {
-    at++;
-    return token(Kind.WORD, "nchar", start);
-}
-if (peek(1) == '\'' && "ebx".indexOf(prefix) >= 0) {
+            at++;
+            return token(Kind.WORD, "nchar", start);
+        }
+        if (peek(1) == '\'' && "ebx".indexOf(prefix) >= 0) {
             at++;
             Token string = quoted(start, prefix == 'e');
             return prefix == 'b' || prefix == 'x' ? token(Kind.BIT_STRING, prefix + string.text(), start) : string;

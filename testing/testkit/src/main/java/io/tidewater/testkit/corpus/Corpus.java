@@ -17,8 +17,16 @@ public final class Corpus {
 
     /** An empty database that sorts by bytes and knows Unicode's letter cases, as Tidewater does. */
     public static void createDatabase(TestPostgres postgres, String name) throws SQLException {
+        createDatabase(postgres, name, "C");
+    }
+
+    /** The same, with the order and letter cases of a locale. */
+    public static void createDatabase(TestPostgres postgres, String name, String locale) throws SQLException {
         try (Connection admin = postgres.connect("postgres")) {
-            execute(admin, "CREATE DATABASE " + name + " TEMPLATE template0 LC_COLLATE 'C' LC_CTYPE 'C.UTF-8'");
+            execute(
+                    admin,
+                    "CREATE DATABASE %s TEMPLATE template0 LC_COLLATE '%s' LC_CTYPE '%s'"
+                            .formatted(name, locale, locale.equals("C") ? "C.UTF-8" : locale));
         }
     }
 

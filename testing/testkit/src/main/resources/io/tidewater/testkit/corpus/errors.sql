@@ -119,3 +119,4 @@ SELECT sum((SELECT max(o.id))) FROM pairs o
 SELECT (SELECT max(o.id)) FROM pairs o GROUP BY 1
 SELECT a IS NOT NULL FROM pairs GROUP BY ROLLUP (a IS NULL)
 SELECT (a, b) = (SELECT a, b FROM pairs) FROM pairs
+SELECT id IN (1::real, 8.25e80) FROM pairs WHERE id = 1

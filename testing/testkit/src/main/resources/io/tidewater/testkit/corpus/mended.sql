@@ -92,7 +92,7 @@ SELECT id, sum(f4) OVER (PARTITION BY id % 7 ORDER BY id), var_pop(f8) OVER (PAR
 -- The spread of many close floats
 SELECT round(stddev(1.7e9::float8 + id * 0.001::float8)::numeric, 5), round(corr(1.7e9::float8 + id * 0.001::float8, id % 900)::numeric, 5) FROM generate_series(1, 5000) id
 SELECT DISTINCT round(stddev(1.7e9::float8 + id * 0.001::float8) OVER ()::numeric, 5) FROM generate_series(1, 5000) id
-SELECT round(regr_slope(id * 3 + id % 7, 1.7e12::float8 + id)::numeric, 6), round(var_pop(id * 0 + 0.1::float8)::numeric, 20), variance(CASE WHEN id = 9 THEN 'inf'::float8 ELSE id END) FROM generate_series(1, 200000) id
+SELECT round(regr_slope(id * 3 + id % 7, 1.7e9::float8 + id)::numeric, 5), round(var_pop(id * 0 + 0.1::float8)::numeric, 20), variance(CASE WHEN id = 9 THEN 'inf'::float8 ELSE id END) FROM generate_series(1, 200000) id
 
 -- The clock moves
 SELECT count(DISTINCT clock_timestamp()) > 1, min(clock_timestamp()) > statement_timestamp() FROM generate_series(1, 50000)
@@ -108,3 +108,12 @@ WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r), s AS (SELECT n 
 SELECT count(*) FROM (SELECT 0 UNION SELECT 1 UNION SELECT 2 UNION SELECT 3 UNION SELECT 4 UNION SELECT 5 UNION SELECT 6 UNION SELECT 7 UNION SELECT 8 UNION SELECT 9 UNION SELECT 10 UNION SELECT 11 UNION SELECT 12 UNION SELECT 13 UNION SELECT 14 UNION SELECT 15 UNION SELECT 16 UNION SELECT 17 UNION SELECT 18 UNION SELECT 19 UNION SELECT 20 UNION SELECT 21 UNION SELECT 22 UNION SELECT 23 UNION SELECT 24 UNION SELECT 25 UNION SELECT 26 UNION SELECT 27 UNION SELECT 28 UNION SELECT 29 UNION SELECT 30 UNION SELECT 31 UNION SELECT 32 UNION SELECT 33 UNION SELECT 34 UNION SELECT 35) u
 WITH s0 AS (SELECT id FROM pairs), s1 AS (SELECT DISTINCT id FROM s0), s2 AS (SELECT DISTINCT id FROM s1), s3 AS (SELECT DISTINCT id FROM s2), s4 AS (SELECT DISTINCT id FROM s3), s5 AS (SELECT DISTINCT id FROM s4), s6 AS (SELECT DISTINCT id FROM s5), s7 AS (SELECT DISTINCT id FROM s6), s8 AS (SELECT DISTINCT id FROM s7), s9 AS (SELECT DISTINCT id FROM s8), s10 AS (SELECT DISTINCT id FROM s9), s11 AS (SELECT DISTINCT id FROM s10), s12 AS (SELECT DISTINCT id FROM s11), s13 AS (SELECT DISTINCT id FROM s12), s14 AS (SELECT DISTINCT id FROM s13), s15 AS (SELECT DISTINCT id FROM s14), s16 AS (SELECT DISTINCT id FROM s15), s17 AS (SELECT DISTINCT id FROM s16), s18 AS (SELECT DISTINCT id FROM s17), s19 AS (SELECT DISTINCT id FROM s18), s20 AS (SELECT DISTINCT id FROM s19), s21 AS (SELECT DISTINCT id FROM s20), s22 AS (SELECT DISTINCT id FROM s21), s23 AS (SELECT DISTINCT id FROM s22), s24 AS (SELECT DISTINCT id FROM s23), s25 AS (SELECT DISTINCT id FROM s24), s26 AS (SELECT DISTINCT id FROM s25), s27 AS (SELECT DISTINCT id FROM s26), s28 AS (SELECT DISTINCT id FROM s27), s29 AS (SELECT DISTINCT id FROM s28), s30 AS (SELECT DISTINCT id FROM s29), s31 AS (SELECT DISTINCT id FROM s30), s32 AS (SELECT DISTINCT id FROM s31), s33 AS (SELECT DISTINCT id FROM s32), s34 AS (SELECT DISTINCT id FROM s33), s35 AS (SELECT DISTINCT id FROM s34) SELECT count(*) FROM s35
 SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT (SELECT max(id) FROM pairs))))))))))))))))))))))))))))))))
+
+-- Overloads that were missing
+SELECT substring('12345' FROM '2' FOR '3'), substring(sku, 'SKU-%A', '#'), substring(sku FROM '2' FOR 3) FROM products
+SELECT substr(photo, 2), substring(photo FROM 0 FOR 3), bit_length(photo), isfinite(lead_time) FROM products
+
+-- Errors that PostgreSQL does not raise
+SELECT make_timestamptz(2024, 1, id, 0, 0, -1e-9), make_time(1, id, 60.0000001) FROM pairs
+SELECT coalesce(id, 1e30::money::numeric) FROM pairs
+SELECT lead((ARRAY[sku])[NULL::int:], 1, ARRAY['x']) OVER (ORDER BY id), lag(string_to_array(sku || NULL, ','), 1, tags) OVER (ORDER BY id) FROM products

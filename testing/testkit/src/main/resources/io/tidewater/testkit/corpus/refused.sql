@@ -2,7 +2,6 @@
 SELECT name FROM customers ORDER BY name COLLATE "en-x-icu", id
 SELECT id % 14, sum(free), avg(free), stddev(free), variance(wide), stddev(i8) FROM edges GROUP BY 1
 SELECT '{{1,2},{3,4}}'::int[], '[0:1]={1,2}'::int[]
-SELECT (SELECT sum(o.total)) FROM orders o
 SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)')
 SELECT to_char(5, '999 (99)'), to_char(5, 'RN')
 SELECT ' 1 '::json#>'{}'
@@ -11,11 +10,9 @@ SELECT (SELECT * FROM (SELECT 1 AS one) t), interval '1' year, interval '1 2' da
 SELECT id, count(*) OVER (ORDER BY shipped_at DESC RANGE '1 month' PRECEDING) FROM orders
 SELECT date '2024-01-01' + 2000000000
 SELECT id, ntile(a) OVER (ORDER BY id) FROM pairs
-SELECT (SELECT sum(spent)::text FROM pairs LIMIT 1) FROM tickets GROUP BY id
 SELECT t IS NULL, t IS NOT NULL, (parent_id, subject) IS NULL, ROW(ROW(NULL)) IS NULL FROM accounts a LEFT JOIN (SELECT id, account_id, parent_id, subject FROM tickets) t ON t.account_id = a.id
 SELECT generate_series(1, generate_series(1, 3)), unnest(ARRAY[1, 2])
 SELECT id, unnest(string_to_array(unnest(ARRAY['a,b', 'c']), ',')), generate_series(1, 2) FROM pairs
-SELECT at AT TIME ZONE 'MSK', at AT TIME ZONE 'SGT' FROM events
 SELECT booked, booked @> at, days * days FROM tickets, events WHERE events.id < 3
 SELECT width_bucket(seats, ARRAY[5, 1, 10]), width_bucket(seats, '{}'::int[]) FROM accounts
 SELECT flags || '1' FROM tickets
@@ -45,3 +42,4 @@ SELECT 'a' LIKE 'a\'
 SELECT extract(epoch FROM id * interval '300000 years') FROM pairs
 SELECT extract(epoch FROM (id::text::int * 1.0::float8 + length(id::text)) * interval '150000 years') FROM pairs
 SELECT (interval '1 microsecond' * (-9223372036854775807 - id))::time FROM pairs WHERE id = 1
+SELECT 'q' ~ '()*\1', 'aa' ~ '^(a*)+\1$'
