@@ -71,7 +71,8 @@ final class ZoneAbbreviations {
     private static final class MoscowStandard extends ZoneRulesProvider {
         static final ZoneId ZONE = registered();
 
-        private static ZoneId registered() {
+        @SuppressWarnings("InvalidZoneId") // The provider adds it.
+private static ZoneId registered() {
             registerProvider(new MoscowStandard());
             return ZoneId.of(MOSCOW);
         }
