@@ -25,13 +25,6 @@ import java.util.stream.Stream;
  * @param later what the pairs that it finds must meet too
  */
 record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
-    private static final String SQL = """
-            (SELECT %2$s FROM (SELECT *, unnest([CASE WHEN %1$s_pair THEN 'both' WHEN %1$s_lone_left THEN 'left' END, \
-            CASE WHEN %1$s_lone_right THEN 'right' END]) AS %1$s_shows FROM (SELECT *, %3$s AS %1$s_lone_left, %4$s AS %1$s_lone_right \
-            FROM (SELECT *, CASE WHEN %1$s_left IS NULL OR %1$s_right IS NULL THEN false WHEN %5$s THEN true ELSE false END AS %1$s_pair \
-            FROM (SELECT *, %6$s AS %1$s_left FROM %7$s) %8$s JOIN (SELECT *, %9$s AS %1$s_right FROM %10$s) ON %11$s))) \
-            WHERE %1$s_shows IS NOT NULL)""";
-
     static OuterJoin of(Plan.Join join) {
         Optional<Expr> equality = join.on().stream()
                 .filter(test -> isEquality(test) && compares(test, join))
@@ -75,7 +68,12 @@ record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
                         columns.apply(join.left()).stream().map(column -> shown(name, "right", column)),
                         columns.apply(join.right()).stream().map(column -> shown(name, "left", column)))
                 .collect(Collectors.joining(", "));
-        return SQL.formatted(
+        return """
+            (SELECT %2$s FROM (SELECT *, unnest([CASE WHEN %1$s_pair THEN 'both' WHEN %1$s_lone_left THEN 'left' END, \
+            CASE WHEN %1$s_lone_right THEN 'right' END]) AS %1$s_shows FROM (SELECT *, %3$s AS %1$s_lone_left, %4$s AS %1$s_lone_right \
+            FROM (SELECT *, CASE WHEN %1$s_left IS NULL OR %1$s_right IS NULL THEN false WHEN %5$s THEN true ELSE false END AS %1$s_pair \
+            FROM (SELECT *, %6$s AS %1$s_left FROM %7$s) %8$s JOIN (SELECT *, %9$s AS %1$s_right FROM %10$s) ON %11$s))) \
+            WHERE %1$s_shows IS NOT NULL)""".formatted(
                 name,
                 shown.isEmpty() ? "1" : shown,
                 join.keepsLeft() ? lone(name, "left") : "false",
