@@ -74,17 +74,17 @@ record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
             FROM (SELECT *, CASE WHEN %1$s_left IS NULL OR %1$s_right IS NULL THEN false WHEN %5$s THEN true ELSE false END AS %1$s_pair \
             FROM (SELECT *, %6$s AS %1$s_left FROM %7$s) %8$s JOIN (SELECT *, %9$s AS %1$s_right FROM %10$s) ON %11$s))) \
             WHERE %1$s_shows IS NOT NULL)""".formatted(
-                name,
-                shown.isEmpty() ? "1" : shown,
-                join.keepsLeft() ? lone(name, "left") : "false",
-                join.keepsRight() ? lone(name, "right") : "false",
-                laterSql,
-                join.keepsLeft() ? "row_number() OVER ()" : "0",
-                left,
-                join.type(),
-                join.keepsRight() ? "row_number() OVER ()" : "0",
-                right,
-                joiningSql);
+                        name,
+                        shown.isEmpty() ? "1" : shown,
+                        join.keepsLeft() ? lone(name, "left") : "false",
+                        join.keepsRight() ? lone(name, "right") : "false",
+                        laterSql,
+                        join.keepsLeft() ? "row_number() OVER ()" : "0",
+                        left,
+                        join.type(),
+                        join.keepsRight() ? "row_number() OVER ()" : "0",
+                        right,
+                        joiningSql);
     }
 
     private static String shown(String name, String otherSide, String column) {

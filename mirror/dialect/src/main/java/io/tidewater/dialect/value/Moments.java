@@ -2,6 +2,7 @@ package io.tidewater.dialect.value;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.math.BigDecimal;
@@ -9,7 +10,6 @@ import java.math.MathContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The sums from which PostgreSQL computes every statistic of floats, and its very steps to them. */
@@ -77,6 +77,7 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
      * @param frames for each row the number of its frame's last row, and how many rows that has
      */
     public static String overFrames(String name, String ys, String xs, String frames) {
+        Work.charge(Footprint.ofText(2L * ys.length() + xs.length() + frames.length()));
         BitSet absent = nulls(ys);
         absent.or(nulls(xs));
         boolean pairs = !xs.isEmpty();
@@ -85,7 +86,7 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
         double[] bounds = numbers(frames);
         boolean summed = name.startsWith("sum_");
         boolean real = name.equals("sum_float4");
-        var results = new StringJoiner(",", "[", "]");
+        var results = new StringBuilder("[");
         Moments state = NONE;
         int start = 0;
         int next = 0;
@@ -97,15 +98,16 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
                 start = first;
                 next = first;
             }
+            Work.step(1 + end - next);
             for (; next < end; next++) {
                 if (!absent.get(next)) {
                     state = summed ? state.plus(y[next], real) : state.plus(y[next], x[next], pairs);
                 }
             }
             Double result = !summed ? state.statistic(name) : state.n == 0 ? null : Double.valueOf(state.sx);
-            results.add(result == null ? "NULL" : result.toString());
+            results.append(row == 0 ? "" : ",").append(result == null ? "NULL" : result.toString());
         }
-        return results.toString();
+        return results.append(']').toString();
     }
 
     private static double[] numbers(String list) {

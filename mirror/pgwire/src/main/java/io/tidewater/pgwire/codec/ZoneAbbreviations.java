@@ -72,7 +72,7 @@ final class ZoneAbbreviations {
         static final ZoneId ZONE = registered();
 
         @SuppressWarnings("InvalidZoneId") // The provider adds it.
-private static ZoneId registered() {
+        private static ZoneId registered() {
             registerProvider(new MoscowStandard());
             return ZoneId.of(MOSCOW);
         }
