@@ -11,6 +11,8 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.SlotClaim;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Dependents;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.IncludedTables;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.InstalledSettings;
@@ -54,10 +56,31 @@ public final class PostgresMirror {
 
     /** Returns false if there was nothing to remove. */
     public static boolean uninstall(LocalCluster cluster) {
-        cluster.config().nodes(Role.CAPTURE).forEach(node -> cluster.stop(node.name()));
         try (Link link = Database.of(cluster.config()).connect()) {
+            Dependents.requireNone(link);
+            stopCapture(cluster);
             return Installation.uninstall(link, table -> System.err.println("Waiting for a lock on " + table + "."));
         }
+    }
+
+    private static void stopCapture(LocalCluster cluster) {
+        cluster.config().nodes(Role.CAPTURE).forEach(node -> cluster.stop(node.name()));
+    }
+
+    /** Starts the cluster. A capture node that runs with another choice of tables and columns is restarted. */
+    public static void up(LocalCluster cluster) {
+        if (awaitsRestart(cluster.config())) {
+            stopCapture(cluster);
+        }
+        cluster.up();
+        if (awaitsRestart(cluster.config())) {
+            throw new UserError(
+                    "Capture still runs with another choice of tables and columns, and `up` did not start it. Restart it with this cluster's file.");
+        }
+    }
+
+    private static boolean awaitsRestart(ClusterConfig config) {
+        return ask(config, link -> Exclusions.awaitRestart(link, config)).orElse(false);
     }
 
     /** Capture serves once the first copy is in the store. This waits until query nodes show it too. */
@@ -117,7 +140,7 @@ public final class PostgresMirror {
                         link -> Streams.concat(
                                         LogBound.measure(link).stream().flatMap(bound -> bound.describe().stream()),
                                         otherMirrors(link).stream(),
-                                        InstalledSettings.withheldColumns(link).stream())
+                                        Exclusions.withheld(link).stream())
                                 .toList())
                 .orElse(List.of());
     }

@@ -202,7 +202,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     /** A cluster that has a history decides the seed and the starting rows. */
     private Workload workload(Scenario scenario) {
-        if (cluster.shape.settings.containsKey(Settings.SOURCE_BASE_ROWS.name())) {
+        if (cluster.shape.settings.values().containsKey(Settings.SOURCE_BASE_ROWS.name())) {
             throw new UserError("Give source.base_rows to `tidewater up`, or use --variant lived_in.");
         }
         Optional<HistoryName> history = LocalCluster.exists(cluster.dir)

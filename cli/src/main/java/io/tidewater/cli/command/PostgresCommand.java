@@ -8,10 +8,8 @@ import io.tidewater.cli.cluster.PostgresMirror;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,11 +22,8 @@ import picocli.CommandLine.Parameters;
         })
 public final class PostgresCommand {
     @Command(description = "Says what is missing, or what `up --source` would create and alter. Changes nothing.")
-    void check(
-            @Parameters(paramLabel = "URL") String url,
-            @Option(names = "--set", paramLabel = "KEY=VALUE", description = "As for `up`.") @Nullable
-                    Map<String, String> given) {
-        Map<String, String> settings = new HashMap<>(given == null ? Map.of() : given);
+    void check(@Parameters(paramLabel = "URL") String url, @Mixin SetOption given) {
+        Map<String, String> settings = new HashMap<>(given.values());
         settings.put(Settings.SOURCE_URL.name(), url);
         PostgresMirror.check(ClusterConfig.generate(List.of(), settings));
     }

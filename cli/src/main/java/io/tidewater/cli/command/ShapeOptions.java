@@ -6,12 +6,12 @@ import io.tidewater.cli.cluster.ClusterPlan;
 import io.tidewater.objects.S3Location;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say what a cluster consists of. */
@@ -60,8 +60,8 @@ final class ShapeOptions {
     @Nullable
     String store;
 
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Changes a setting; see docs/settings.md.")
-    Map<String, String> settings = new LinkedHashMap<>();
+    @Mixin
+    SetOption settings = new SetOption();
 
     ClusterPlan plan() {
         Map<Role, Integer> counts = new EnumMap<>(Role.class);
@@ -78,7 +78,7 @@ final class ShapeOptions {
             S3Location.profileRegion().ifPresent(region -> all.put(Settings.STORE_REGION.name(), region));
             putIfGiven(all, Settings.STORE_REGION.name(), firstSet("AWS_REGION", "AWS_DEFAULT_REGION"));
         }
-        all.putAll(settings);
+        all.putAll(settings.values());
         return new ClusterPlan(counts, Optional.ofNullable(basePort), all);
     }
 

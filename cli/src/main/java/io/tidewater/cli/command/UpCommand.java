@@ -33,10 +33,12 @@ public final class UpCommand implements Runnable {
             PostgresMirror.recordBound(cluster.config()); // First, since the store may be away.
         }
         Preflight.requireOwnStore(cluster.config());
-        cluster.up();
         if (PostgresMirror.isUsedBy(cluster.config())) {
+            PostgresMirror.up(cluster);
             PostgresMirror.awaitFirstCopy(cluster);
             PostgresMirror.state(cluster.config()).forEach(System.out::println);
+        } else {
+            cluster.up();
         }
         System.out.printf("All %d nodes serve.%n%s", cluster.config().nodes().size(), howToConnect(cluster));
     }

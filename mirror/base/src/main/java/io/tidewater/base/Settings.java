@@ -40,6 +40,10 @@ public final class Settings {
             "source.exclude_columns",
             "",
             "PostgreSQL: columns to leave out, as a list such as `users.password,*.secret_*`.");
+    public static final Setting<String> SOURCE_ALLOW_TABLES = text(
+            "source.allow_tables",
+            "",
+            "PostgreSQL: tables to mirror although they were once excluded, under another name or as a partition.");
     public static final Setting<String> SOURCE_ALLOW_COLUMNS = text(
             "source.allow_columns",
             "",

@@ -9,6 +9,7 @@ import io.tidewater.postgres.audit.Auditor;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.stream.ChangeDecoder;
 import io.tidewater.postgres.stream.LookAhead;
 import io.tidewater.postgres.stream.Message;
@@ -74,6 +75,7 @@ final class Follower implements AutoCloseable {
     private final StreamedTransactions streamed;
     private final SlotReader slot;
     private final Standbys standbys;
+    private final Receipts receipts;
     private final Supplier<ExactReader> readers;
     private final Auditor auditor;
 
@@ -108,6 +110,7 @@ final class Follower implements AutoCloseable {
         this.mirrorWriter = mirrorWriter;
         this.database = Database.of(context.config());
         this.standbys = new Standbys(database);
+        this.receipts = new Receipts(database);
         this.catalog = new Catalog(start.catalog(), mirrorWriter);
         this.housekeeper = new Housekeeper(database, start.catalog().database(), this::leaveSlot);
         this.copier = new Copier(context, catalog, mirrorWriter, housekeeper);
@@ -126,7 +129,8 @@ final class Follower implements AutoCloseable {
                 housekeeper.facts()::doubt,
                 lookAhead,
                 RowLimit.of(context.config()),
-                database.messagePrefix());
+                database.messagePrefix(),
+                receipts);
         this.streamed =
                 new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
         this.lastCommit = start.from();
@@ -142,11 +146,13 @@ final class Follower implements AutoCloseable {
     private void leaveSlot() {
         slot.close();
         standbys.close();
+        receipts.close();
     }
 
     /** Called once. If it fails, this follower must still be closed. */
     void begin() {
         standbys.connect();
+        receipts.connect();
         if (stage == Stage.REBUILDING) {
             catalog.dropAll(start.sameHistory());
         }
@@ -266,6 +272,9 @@ final class Follower implements AutoCloseable {
             stage = Stage.FOLLOWING;
             slot.streamAfter(end);
         }
+        if (!lessons.followsChoice) {
+            lessons.followsChoice = housekeeper.isChoiceInForce(catalog.database());
+        }
         long position = end + start.positionShift();
         if (savedRevision != catalog.revision()) {
             auditor.catalogChangedIn(transaction);
@@ -330,7 +339,7 @@ final class Follower implements AutoCloseable {
                 Stream.concat(auditor.status().stream(), copier.status().stream())
                         .toList(),
                 housekeeper.lockWait(),
-                standbys.problem(),
+                standbys.problem().or(receipts::problem),
                 housekeeper.health(),
                 start.positionShift(),
                 commits.sum(),
@@ -386,6 +395,7 @@ final class Follower implements AutoCloseable {
     public void close() {
         try (slot;
                 standbys;
+                receipts;
                 auditor;
                 streamed;
                 housekeeper) {

@@ -4,13 +4,16 @@ import com.google.common.collect.Sets;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.OtherMirror;
+import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.database.RestartPoints;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.facts.Facts;
+import io.tidewater.postgres.read.Writers;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import java.time.Duration;
@@ -41,6 +44,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     /** A server that has failed may never close its connections. */
     private static final Duration SILENCE = Duration.ofSeconds(30);
 
+    private static final Duration DDL_POLL = Duration.ofMillis(100);
     private static final int TICKS_PER_LOOK_AT_TABLES = 10;
 
     /** What the database last said. */
@@ -49,6 +53,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     private final Links links;
     private final Facts facts;
+    private final Attributes published;
     private final Runnable onFailure;
     private final AtomicReference<CompletableFuture<Long>> nextLogEnd =
             new AtomicReference<>(new CompletableFuture<>());
@@ -61,9 +66,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private volatile Optional<Health> health = Optional.empty();
     private volatile Optional<String> lockWait = Optional.empty();
     private volatile @Nullable RuntimeException failure;
+    private volatile @Nullable Attributes choice;
 
     /** @param onFailure runs at once, on any thread, whereas capture may be too busy to {@link #check} */
     Housekeeper(Database database, Attributes published, Runnable onFailure) {
+        this.published = published;
         this.onFailure = onFailure;
         this.links = new Links(database);
         this.facts = new Facts(database.url(), links, published);
@@ -89,6 +96,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     /** The end of the log at some time after this call, just before a tick that takes the mirror past it. */
     CompletableFuture<Long> nextLogEnd() {
         return Objects.requireNonNull(nextLogEnd.get());
+    }
+
+    /** Whether these attributes say that every table has been described under the present choice of tables and columns. */
+    boolean isChoiceInForce(Attributes database) {
+        return database.topic(Exclusions.IN_FORCE).equals(choice);
     }
 
     Facts facts() {
@@ -117,6 +129,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
 
     private void keepTicking() throws InterruptedException {
         try (Link link = links.connect(SILENCE)) {
+            choice = Exclusions.lastChoice(link);
             var restartPoints = new RestartPoints(link);
             Map<Long, String> outOfReach = Map.of();
             for (long tick = 0; ; tick++) {
@@ -133,6 +146,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     Map<Long, String> now = Installation.outOfReach(link);
                     Sets.symmetricDifference(outOfReach.keySet(), now.keySet()).forEach(this::announce);
                     outOfReach = now;
+                    Receipts.tend(link);
                     // Nor does one for EXPLAIN ANALYZE CREATE TABLE AS. At first every table is announced anyway.
                     if (tick > 0) {
                         Installation.unpublished(link).forEach(this::announce);
@@ -173,11 +187,15 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             Set<Long> tables = new TreeSet<>(unannounced);
             unannounced.removeAll(tables);
             try (Link link = links.connect()) {
+                if (all && !isChoiceInForce(published)) {
+                    outlastOpenDdl(link);
+                }
                 tables.addAll(all ? Installation.tables(link) : List.of());
                 Installation.announce(link, tables, table -> lockWait = Optional.of(table));
                 if (all) {
                     Facts.announce(link, Description.TOPIC, Description.WHOLE);
                     Installation.endListing(link, table -> lockWait = Optional.of(table));
+                    Facts.announce(link, Exclusions.IN_FORCE, Objects.requireNonNull(choice));
                 }
             }
 
@@ -185,6 +203,16 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             announcementWanted.acquire();
             announcementWanted.drainPermits();
         }
+    }
+
+    /** It has described its tables under the former settings, and those that it creates cannot yet be listed. */
+    private void outlastOpenDdl(Link link) throws InterruptedException {
+        var writers = new Writers(link, List.of(Receipts.table(link)));
+        while (!writers.haveEnded(link)) {
+            lockWait = Optional.of("a table that is being created or altered");
+            Thread.sleep(DDL_POLL);
+        }
+        lockWait = Optional.empty();
     }
 
     private void background(String name, Task task) {

@@ -25,4 +25,7 @@ final class Lessons {
 
     /** The history whose last published commit is not in the database's log. */
     OptionalLong lostHistory = OptionalLong.empty();
+
+    /** Whether every table has been described under this process's choice of tables and columns. */
+    volatile boolean followsChoice;
 }

@@ -12,6 +12,7 @@ import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.IncludedTables;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
@@ -154,6 +155,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         String identity = link.one(
                 "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
                 row -> row.getString(1));
+        Exclusions.recall(
+                link,
+                context.config(),
+                catalog,
+                cursor.stream().allMatch(it -> it.identity().equals(identity)));
         long run = context.environment().newId().getLeastSignificantBits();
         Optional<String> recovery = cursor.flatMap(it -> whyLost(link, identity, it));
         if (published.isPresent() && recovery.isEmpty()) {
@@ -347,6 +353,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     /** Whether the metalog holds the whole first copy. */
     boolean isComplete() {
         return complete;
+    }
+
+    /** Whether what the settings leave out is sure to stay out from now on. */
+    boolean followsChoice() {
+        return lessons.followsChoice;
     }
 
     /** How often a table was read from the mirror to index its rows. */

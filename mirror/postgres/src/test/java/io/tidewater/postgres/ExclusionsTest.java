@@ -3,7 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.InstalledSettings;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
@@ -74,7 +74,7 @@ class ExclusionsTest extends OnEachVersion {
         assertThat(rig.contents())
                 .isEqualTo(Map.of("vault", id, "backup", id, "unseen", id, "grown", id, "chips", List.of("7|8|null")));
         try (Link link = Database.of(rig.config()).connect()) {
-            assertThat(InstalledSettings.withheldColumns(link).orElseThrow())
+            assertThat(Exclusions.withheld(link).getFirst())
                     .contains("public.backup.old, public.grown.pin, public.unseen.pin, public.vault.code.");
         }
 

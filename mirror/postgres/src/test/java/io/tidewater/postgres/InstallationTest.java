@@ -53,6 +53,20 @@ class InstallationTest extends OnEachVersion {
     }
 
     @Test
+    void uninstallingDropsNothingOfTheApplications() {
+        rig.start();
+        String position = Database.of(rig.config()).name() + ".current_position()";
+        rig.sql("CREATE VIEW seen AS SELECT #; CREATE TABLE receipts (at bigint DEFAULT #)".replace("#", position));
+        List<String> before = rig.query(FOOTPRINT);
+        try (Link link = Database.of(rig.config()).connect()) {
+            assertThatThrownBy(() -> Installation.uninstall(link, _ -> {}))
+                    .hasMessageContainingAll("view public.seen", "column at of table public.receipts");
+        }
+        assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
+        rig.sql("DROP VIEW seen; ALTER TABLE receipts ALTER at DROP DEFAULT");
+    }
+
+    @Test
     void theCheckNamesWhatIsMissing() {
         rig.set("source.exclude_columns", "users.pasword");
         assertThatThrownBy(() -> Readiness.check(rig.config())).hasMessageContaining("names 'users.pasword'");

@@ -44,7 +44,7 @@ class UpgradeTest extends OnEachVersion {
         Eventually.until(
                 "the old tables are gone",
                 () -> rig.query("SELECT tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'")
-                        .equals(List.of("commit_hook")));
+                        .equals(List.of("commit_hook", "receipts", "scratch")));
 
         rig.sql(
                 "ALTER TABLE t ADD n int DEFAULT 5",
@@ -64,6 +64,50 @@ class UpgradeTest extends OnEachVersion {
         }
         assertThat(rig.query("SELECT relname, relreplident FROM pg_class WHERE relname IN ('t', 'bag')"))
                 .containsExactly("bag|i", "t|d");
+    }
+
+    @Test
+    void theInstallationOfTheThirdReleaseIsMendedWithoutACopy() throws IOException {
+        Roles.create(rig);
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); INSERT INTO t VALUES (1, 'a', 1234)",
+                "CREATE TABLE keys AS SELECT 1 AS id");
+        rig.set("source.exclude_columns", "t.pin");
+        rig.set("source.exclude_tables", "keys");
+        rig.start();
+        List<Integer> ids = ids();
+        rig.stopCapture();
+        Database database = Database.of(rig.config());
+        try (Link link = database.connect()) {
+            link.run(link.named("""
+                    BEGIN; DROP FUNCTION @mirror@.on_ddl CASCADE; DROP SCHEMA @mirror@ CASCADE;
+                    ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO stranger;
+                    """ + script("0.3.0")));
+            link.update("SELECT @mirror@.configure(?::jsonb), @mirror@.keep_prefix(?)", """
+                    {"include_tables": ".*", "exclude_tables": "^public.keys$", "excluded_tables": ["keys"], "allow_columns": "^$",
+                     "excluded_columns": {"t.pin": {"column": "^public.t.pin$", "name": "^pin$"}}, "guard": true, "max_backlog": 1000000000}
+                    """, database.messagePrefix());
+            link.update("SELECT @mirror@.prepare_table('public.t'::regclass, true)");
+            link.run("COMMIT");
+        }
+        // Its notices have no receipts.
+        rig.sql("ALTER TABLE t RENAME pin TO code; ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET v = 'b'");
+        rig.startCapture();
+        Eventually.until("capture serves", () -> rig.report().serving());
+
+        Roles.as(
+                rig,
+                "reader",
+                "SELECT pg_logical_emit_message(true, '%s', json_build_object('kind', 'dropped', 'oid', 't'::regclass::bigint)::text)"
+                        .formatted(database.messagePrefix()));
+        rig.sql("ALTER TABLE keys RENAME TO keys_old", """
+                DO $$ BEGIN EXECUTE (SELECT format('DROP TRIGGER %I ON t', tgname) FROM pg_trigger WHERE tgrelid = 't'::regclass); END $$;
+                ALTER TABLE t ADD m int DEFAULT 6""");
+        assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1|b|5|6")));
+        assertThat(ids()).isEqualTo(ids);
+        assertThat(rig.query("SELECT has_table_privilege('stranger', '%s.commit_hook', 'TRIGGER')"
+                        .formatted(database.name())))
+                .containsExactly("f");
     }
 
     @Test
@@ -90,20 +134,25 @@ class UpgradeTest extends OnEachVersion {
     /** In one transaction, so that the slot finds a publication at every place in the log. */
     private void replaceWith(String release) throws IOException {
         Database database = Database.of(rig.config());
-        try (Link link = database.connect();
-                var script = new GZIPInputStream(Resources.getResource("install-%s.sql.gz".formatted(release))
-                        .openStream())) {
+        try (Link link = database.connect()) {
             link.run(link.named("""
                     BEGIN; SET LOCAL tidewater.preparing = on; DROP FUNCTION @mirror@.on_ddl CASCADE;
                     DROP SCHEMA @mirror@ CASCADE; ALTER PUBLICATION @mirror@ DROP TABLE public.p;
                     ALTER TABLE public.t REPLICA IDENTITY DEFAULT; ALTER TABLE public.bag REPLICA IDENTITY USING INDEX bag_n_key;
                     ALTER PUBLICATION @mirror@ ADD TABLE public.p1;
-                    """ + new String(script.readAllBytes(), UTF_8)));
+                    """ + script(release)));
             link.update(
                     "INSERT INTO @mirror@.settings VALUES (true, ?, '.*', '^()$', '^public.t.pin$', NULL)",
                     database.messagePrefix());
             link.update("SELECT @mirror@.prepare(oid) FROM pg_class WHERE relname IN ('t', 'bag', 'p')");
             link.run("COMMIT");
+        }
+    }
+
+    private static String script(String release) throws IOException {
+        try (var script = new GZIPInputStream(
+                Resources.getResource("install-%s.sql.gz".formatted(release)).openStream())) {
+            return new String(script.readAllBytes(), UTF_8);
         }
     }
 

@@ -74,6 +74,7 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
             var link = new Link(DriverManager.getConnection(url.jdbcUrl(), properties), name);
             try {
                 link.run(SESSION);
+                Ownership.require(link);
                 link.limitSilence(Duration.ofSeconds(patience));
             } catch (RuntimeException e) {
                 link.close();

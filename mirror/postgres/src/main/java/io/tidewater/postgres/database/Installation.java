@@ -34,10 +34,12 @@ public final class Installation {
     /** In the order in which they are run. Running them again changes nothing. */
     private static final List<String> SCRIPTS = List.of(
             "schema",
+            "receipts",
             "log",
             "guard",
             "notes",
             "exclusions",
+            "memory",
             "scope",
             "publication",
             "identity",
@@ -48,8 +50,8 @@ public final class Installation {
             "announce",
             "views",
             "before-ddl",
-            "ddl",
-            "privileges");
+            "privileges",
+            "ddl");
 
     private Installation() {}
 
@@ -76,9 +78,11 @@ public final class Installation {
      */
     public static void install(Link link, ClusterConfig config) {
         inTransaction(link, () -> {
+            Ownership.claim(link);
             boolean logIsWhole = has(link, "settings") ? isIntact(link) : FormerInstallation.hasLoggedAll(link);
             installInTransaction(link, config);
             if (!logIsWhole) {
+                link.update("DELETE FROM @mirror@.receipts"); // They may be those of a dump.
                 Slot.drop(link);
             }
         });
@@ -127,15 +131,22 @@ public final class Installation {
         InstalledSettings.requireMatches(link, config);
         InstalledSettings.of(config).record(link);
         link.update("SELECT @mirror@.keep_prefix(?)", Database.of(config).messagePrefix());
+        link.update("SELECT @mirror@.fit_privileges()");
+    }
+
+    private static void inTransaction(Link link, Runnable work) {
+        inTransaction(link, () -> {}, work);
     }
 
     /** One at a time, since a command and capture may both be at work. */
-    private static void inTransaction(Link link, Runnable work) {
+    private static void inTransaction(Link link, Runnable onWait, Runnable work) {
         untilLocked(
                 () -> {
                     link.run("BEGIN");
                     try {
-                        link.update("SELECT pg_advisory_xact_lock(hashtextextended('@mirror@', 2))");
+                        if (link.test("SELECT to_regclass('@mirror@.commit_hook') IS NOT NULL")) {
+                            link.run(link.named("LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE"));
+                        }
                         link.run(SHORT_LOCK_WAITS);
                         work.run();
                     } catch (UserError e) {
@@ -144,7 +155,7 @@ public final class Installation {
                     }
                     link.run("SET lock_timeout = 0; COMMIT");
                 },
-                () -> {});
+                onWait);
     }
 
     private static String script() {
@@ -185,13 +196,8 @@ public final class Installation {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }
 
-    /**
-     * The tables that lack their place in the publication or their guard, or still have a guard that they do not need.
-     * It also keeps the names of hidden columns, which dropping a guard would lose.
-     */
+    /** The tables that lack their place in the publication or their guard, or still have a guard that they do not need. */
     public static List<Long> unpublished(Link link) {
-        link.update(
-                "SELECT @mirror@.keep('aliases', @mirror@.hidden_names()) WHERE @mirror@.settings() -> 'excluded_columns' <> '{}'");
         return link.query("""
                 SELECT DISTINCT root::bigint FROM pg_class c, coalesce(pg_partition_root(c.oid), c.oid) root,
                   LATERAL (SELECT EXISTS (SELECT FROM @mirror@.guards(c.oid) WHERE tgenabled = 'A')) g(guarded)
@@ -255,22 +261,26 @@ public final class Installation {
 
     /** Removes everything, and gives tables their former replica identity. Returns false if nothing was there. */
     public static boolean uninstall(Link link, Consumer<String> onWait) {
+        Dependents.requireNone(link);
         boolean found = Slot.drop(link);
         if (!exists(link)) {
             return found;
         }
         // Once no table is wanted, preparing one undoes all that was done to it.
-        inTransaction(link, () -> installFunctions(link, () -> InstalledSettings.NOTHING.record(link)));
+        inTransaction(link, () -> installFunctions(link, () -> {
+            InstalledSettings.NOTHING.record(link);
+            link.update("SELECT @mirror@.fit_privileges()");
+        }));
         link.run(SHORT_LOCK_WAITS);
         tables(link).forEach(table -> prepare(link, table, onWait));
-        // The event triggers go with their function, whoever owns them.
-        untilLocked(() -> link.run(link.named("""
-                        DO $$ BEGIN
-                          DROP FUNCTION IF EXISTS @mirror@.on_ddl() CASCADE;
-                          DROP PUBLICATION IF EXISTS @mirror@;
-                          DROP SCHEMA @mirror@ CASCADE;
-                        END $$
-                        """)), () -> onWait.accept(OWN_TABLES));
+        inTransaction(link, () -> onWait.accept(OWN_TABLES), () -> {
+            Dependents.requireNone(link); // The waits may have been long.
+            // The event triggers go with their function, whoever owns them.
+            link.run(link.named("""
+                    DROP FUNCTION IF EXISTS @mirror@.on_ddl() CASCADE;
+                    DROP PUBLICATION IF EXISTS @mirror@;
+                    DROP SCHEMA @mirror@ CASCADE"""));
+        });
         return true;
     }
 

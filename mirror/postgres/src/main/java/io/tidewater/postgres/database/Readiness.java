@@ -14,7 +14,6 @@ import java.util.function.Function;
 /** Checks that a database can be mirrored, and says what mirroring will do to it. It changes nothing. */
 public final class Readiness {
     private static final int MIN_VERSION = 150_000;
-    private static final int MAX_NAMES_SHOWN = 20;
 
     private Readiness() {}
 
@@ -33,6 +32,7 @@ public final class Readiness {
             refuse(database, problems);
             // The installed functions know best what they would do. Closing the connection takes them away again.
             link.run("BEGIN");
+            Ownership.claim(link);
             Installation.installInTransaction(link, config);
             refuse(database, Installation.outOfReach(link).values());
             refuse(database, Clashes.fatal(link));
@@ -155,12 +155,7 @@ public final class Readiness {
 
     private static void add(List<String> lines, String action, List<String> names) {
         if (!names.isEmpty()) {
-            int shown = Math.min(names.size(), MAX_NAMES_SHOWN);
-            lines.add("%s %s%s."
-                    .formatted(
-                            action,
-                            String.join(", ", names.subList(0, shown)),
-                            shown < names.size() ? " and %d more".formatted(names.size() - shown) : ""));
+            lines.add("%s %s.".formatted(action, Names.some(names)));
         }
     }
 }

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,9 +34,10 @@ final class DefaultSettings implements Fact {
               AND lower(option_name COLLATE "C") %s
             ORDER BY setdatabase, 1, 2""".formatted(AMONG_NAMES);
 
-    private static final String OF_SERVER = """
-            SELECT pg_catalog.lower(name COLLATE "C"), setting FROM pg_catalog.pg_settings
-            WHERE source NOT IN ('global', 'database', 'user', 'database user') AND pg_catalog.lower(name COLLATE "C") %s""".formatted(AMONG_NAMES);
+    /** It runs under the search path that the database's owner has chosen, so it uses no operator or function. */
+    private static final String OF_SERVER = "SELECT name, source, setting FROM pg_catalog.pg_settings WHERE setting IS NOT NULL";
+
+    private static final Set<String> OVERRIDING_SOURCES = Set.of("global", "database", "user", "database user");
 
     private static final String OF_FILES = """
             SELECT lower(s.name COLLATE "C"), coalesce((SELECT f.setting FROM pg_file_settings f
@@ -73,7 +75,9 @@ final class DefaultSettings implements Fact {
         }
         Map<String, String> server = guess(link, now);
         try {
-            BareConnection.query(url, link, OF_SERVER).forEach(row -> server.put(row.getFirst(), row.getLast()));
+            BareConnection.query(url, link, OF_SERVER).stream()
+                    .filter(row -> !OVERRIDING_SOURCES.contains(row.get(1)))
+                    .forEach(row -> server.replace(Ascii.toLowerCase(row.getFirst()), row.getLast()));
             version = now;
         } catch (IOException | SQLException e) {
             LOG.warn("The server's default settings could not be read: {}", e.toString());

@@ -21,6 +21,7 @@ public final class Facts {
         views = new ViewWatch(published);
         facts = List.of(
                 new DefaultSettings(url),
+                Unhurried.exclusions(),
                 Unhurried.names(),
                 Unhurried.roles(),
                 Unhurried.comments(),

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.facts;
 
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Comment;
@@ -38,6 +39,11 @@ final class Unhurried implements Fact {
                 WHERE nspname !~ '^pg_(toast|temp)' GROUP BY nspname""");
     }
 
+    /** The record of {@link Exclusions}, which reading also brings up to date in the database. */
+    static Fact exclusions() {
+        return new Unhurried(Exclusions.RECORD, "SELECT key, value::text FROM jsonb_each(@mirror@.remember(false))");
+    }
+
     /** Each {@link SourceRole}. */
     static Fact roles() {
         return new Unhurried(SourceRole.TOPIC, """
@@ -54,12 +60,12 @@ final class Unhurried implements Fact {
                 WHERE r.rolcanlogin""");
     }
 
-    /** Each {@link Comment} on what is mirrored. */
+    /** Each {@link Comment} on what is mirrored, unless a table's are too large for a notice. */
     static Fact comments() {
         return new Unhurried(Comment.TOPIC, """
                 WITH commented AS MATERIALIZED (
                   SELECT objoid, array_agg(objsubid) AS parts, array_agg(description) AS texts FROM pg_description
-                  WHERE classoid = 'pg_class'::regclass AND objoid >= 16384 GROUP BY objoid)
+                  WHERE classoid = 'pg_class'::regclass AND objoid >= 16384 GROUP BY objoid HAVING sum(octet_length(description)) < 1000000)
                 SELECT objoid::text, (
                   SELECT coalesce(json_agg(json_build_object('column_id', part, 'text', text) ORDER BY part), '[]')::text
                   FROM unnest(parts, texts) comments(part, text)

@@ -21,11 +21,13 @@ final class UsedCollations implements Fact {
 
     /**
      * A column's dependency on its collation is found by an index. The few that PostgreSQL pins leave no such record,
-     * and take a scan of all columns.
+     * and take a scan of all columns. Temporary objects do not count: any role can make them, and examining takes long.
      */
     private static final String IDS = """
-            SELECT oid::bigint FROM pg_collation WHERE oid = 100 OR oid >= 16384
-            UNION SELECT refobjid::bigint FROM pg_depend WHERE refclassid = 'pg_collation'::regclass
+            SELECT c.oid::bigint FROM pg_collation c JOIN pg_namespace n ON n.oid = collnamespace
+            WHERE c.oid = 100 OR (c.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp'))
+            UNION SELECT refobjid::bigint FROM pg_depend WHERE refclassid = 'pg_collation'::regclass AND CASE WHEN refobjid < 16384
+              THEN (pg_identify_object_as_address(classid, objid, 0)).object_names[1] !~ '^pg_temp' END
             """;
 
     private static final String PINNED_IDS =

@@ -3,6 +3,7 @@ package io.tidewater.postgres.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirrorWriter;
 import io.tidewater.postgres.tables.MirroredTable;
@@ -35,6 +36,7 @@ public final class ChangeDecoder {
     private final Consumer<String> doubtTopic;
     private final LookAhead lookAhead;
     private final String noticePrefix;
+    private final Receipts receipts;
     private final Map<Long, Relation> relations = new HashMap<>();
     private final Map<Long, RowEvents> decoders = new HashMap<>();
     private final RowEvents.Scratch scratch;
@@ -62,7 +64,9 @@ public final class ChangeDecoder {
             Consumer<String> doubtTopic,
             LookAhead lookAhead,
             RowLimit limit,
-            String noticePrefix) {
+            String noticePrefix,
+            Receipts receipts) {
+        this.receipts = receipts;
         this.lookAhead = lookAhead;
         this.limit = limit;
         this.aheadScratch = new RowEvents.Scratch(limit);
@@ -126,7 +130,7 @@ public final class ChangeDecoder {
             case 'I', 'U', 'D' -> row(type, message);
             case 'T' -> truncate(truncated(message));
             case 'R' -> relation(Relation.read(message));
-            case 'M' -> LoggedNotice.read(message, noticePrefix).ifPresent(logged -> notice(logged.notice()));
+            case 'M' -> LoggedNotice.read(message, noticePrefix).ifPresent(this::notice);
             case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
             default -> throw unknown(type);
         }
@@ -145,11 +149,11 @@ public final class ChangeDecoder {
         return listed;
     }
 
-    void notice(Notice notice) {
-        if (alreadyPublished) {
+    void notice(LoggedNotice logged) {
+        if (alreadyPublished || logged.isTick() || !receipts.cover(transaction, logged.place)) {
             return;
         }
-        switch (notice) {
+        switch (logged.notice()) {
             case Notice.Described described -> upkeep.describe(described);
             case Notice.Rewritten(long oid) -> {
                 upkeep.settle();

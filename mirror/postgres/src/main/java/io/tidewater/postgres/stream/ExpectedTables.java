@@ -23,7 +23,7 @@ final class ExpectedTables {
 
     record Columns(Relation relation) implements Step {}
 
-    record Noticed(Notice notice) implements Step {}
+    record Noticed(LoggedNotice logged, Notice notice) implements Step {}
 
     record Assumed(long leaf, MirroredTable table) implements Step {}
 
@@ -66,7 +66,7 @@ final class ExpectedTables {
                 relations.put(relation.oid(), relation);
                 targets.remove(relation.oid());
             }
-            case Noticed(Notice notice) -> {
+            case Noticed(var _, Notice notice) -> {
                 foresee(notice);
                 targets.clear();
             }

@@ -1,28 +1,52 @@
 package io.tidewater.postgres.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.base.Json;
+import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.tables.Notice;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalInt;
 
-/**
- * A notice as the log has it.
- *
- * @param writer the subtransaction that wrote it, which PostgreSQL does not tell. Ticks lack it, and so does all that
- *     the functions of version 0.1.0 wrote.
- */
-record LoggedNotice(Notice notice, OptionalInt writer) {
+/** A message that has the prefix of a notice. Until its {@linkplain Receipts receipt} is found, it may be anything. */
+final class LoggedNotice {
+    private static final byte[] TICK = "{\"kind\": \"tick\"}".getBytes(UTF_8);
+
+    final long place;
+    private final String writer;
+    private final byte[] content;
+
+    private LoggedNotice(long place, String writer, byte[] content) {
+        this.place = place;
+        this.writer = writer;
+        this.content = content;
+    }
+
     /** Empty if the message is someone else's. */
     static Optional<LoggedNotice> read(Message message, String ownPrefix) {
         message.readByte(); // That it is part of a transaction.
-        message.readLong(); // Its place in the log.
+        long place = message.readLong();
         String prefix = message.readString();
-        if (!prefix.startsWith(ownPrefix)) {
-            return Optional.empty();
-        }
-        String writer = prefix.substring(ownPrefix.length());
-        return Optional.of(new LoggedNotice(
-                Json.parse(message.readSized(), Notice.class),
-                writer.isEmpty() ? OptionalInt.empty() : OptionalInt.of(Integer.parseUnsignedInt(writer))));
+        return prefix.startsWith(ownPrefix)
+                ? Optional.of(new LoggedNotice(place, prefix.substring(ownPrefix.length()), message.readSized()))
+                : Optional.empty();
+    }
+
+    /** A tick changes nothing, and so has no receipt. */
+    boolean isTick() {
+        return Arrays.equals(content, TICK);
+    }
+
+    Notice notice() {
+        return Json.parse(content, Notice.class);
+    }
+
+    /**
+     * The subtransaction that wrote it, which PostgreSQL does not tell. Ticks lack it, and so does all that the functions
+     * of version 0.1.0 wrote.
+     */
+    OptionalInt writer() {
+        return writer.isEmpty() ? OptionalInt.empty() : OptionalInt.of(Integer.parseUnsignedInt(writer));
     }
 }

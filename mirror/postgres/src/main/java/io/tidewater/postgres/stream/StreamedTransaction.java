@@ -1,8 +1,9 @@
 package io.tidewater.postgres.stream;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.tidewater.postgres.disk.Spool;
 import io.tidewater.postgres.tables.MirrorWriter;
-import io.tidewater.postgres.tables.Notice;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,9 @@ final class StreamedTransaction implements AutoCloseable {
 
     /** Past the limit, marks are forgotten from this one on: the outermost and the newest are what gets rolled back. */
     private static final int LASTING_MARKS = 1000;
+
+    /** Of a notice's subtransaction. Each id up to it costs a bit. */
+    private static final int MAX_DISTANCE = 1 << 27;
 
     /** The state just before the first message of an id that is higher than all before it. */
     private record Mark(int highest, long events, long ddl, int steps, long savepoint, long spooled) {}
@@ -75,15 +79,18 @@ final class StreamedTransaction implements AutoCloseable {
         }
     }
 
+    /** Its receipt shows only at the commit. So whatever is wrong with it, the transaction is merely read again then. */
     private void notice(LoggedNotice logged, byte[] bytes, int offset) {
-        if (logged.writer().isEmpty() && !(logged.notice() instanceof Notice.Tick)) {
-            giveUp("its DDL was noted by the functions of an older version");
-        } else {
-            pass(
-                    logged.writer().orElse(id),
-                    bytes,
-                    offset,
-                    () -> expectedTables.add(new ExpectedTables.Noticed(logged.notice())));
+        if (logged.isTick()) {
+            pass(id, bytes, offset, () -> true);
+            return;
+        }
+        try {
+            int writer = logged.writer().orElseThrow();
+            checkState(Integer.compareUnsigned(writer - id, MAX_DISTANCE) < 0);
+            pass(writer, bytes, offset, () -> expectedTables.add(new ExpectedTables.Noticed(logged, logged.notice())));
+        } catch (RuntimeException _) {
+            giveUp("it holds a notice that the present functions cannot have written");
         }
     }
 

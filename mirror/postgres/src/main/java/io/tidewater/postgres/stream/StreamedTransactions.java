@@ -118,7 +118,7 @@ public final class StreamedTransactions implements AutoCloseable {
         for (ExpectedTables.Step step : transaction.expectedTables.steps()) {
             switch (step) {
                 case ExpectedTables.Columns columns -> changes.relation(columns.relation());
-                case ExpectedTables.Noticed noticed -> changes.notice(noticed.notice());
+                case ExpectedTables.Noticed noticed -> changes.notice(noticed.logged());
                 case ExpectedTables.Assumed assumed -> {
                     if (!assumed.table().equals(changes.writing(assumed.leaf()))) {
                         throw new ReadAgain(assumed.table().source() + " changed while it was open");

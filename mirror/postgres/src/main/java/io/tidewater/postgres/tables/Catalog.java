@@ -108,6 +108,10 @@ public final class Catalog {
                 formerNames.stored());
     }
 
+    public Attributes database() {
+        return database;
+    }
+
     /** Rises whenever {@link #stored} changes. */
     public long revision() {
         return revision;

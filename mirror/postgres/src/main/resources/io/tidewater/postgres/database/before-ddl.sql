@@ -14,17 +14,17 @@ END $$;
 
 -- Takes a table out of the publication. If it belongs there, it is put back and copied.
 CREATE OR REPLACE FUNCTION @mirror@.stand_aside (relation regclass) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE outer_mark text := coalesce(current_setting('@mirror@.own_ddl', true), '');
+DECLARE mark tid;
 BEGIN
   IF NOT EXISTS (
     SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = '@mirror@' AND prrelid = relation AND pg_has_role(session_user, relowner, 'MEMBER'))
   THEN RETURN; END IF;
-  PERFORM set_config('@mirror@.own_ddl', @mirror@.own_ddl_mark(), true);
+  mark := @mirror@.begin_own_ddl();
   PERFORM @mirror@.lock_publication(true);
   EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', relation);
   PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', relation::bigint));
-  PERFORM set_config('@mirror@.own_ddl', outer_mark, true);
+  PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.before_ddl (tag text, statement text, nested boolean, path name[]) RETURNS void LANGUAGE plpgsql
@@ -33,8 +33,11 @@ SET
   pg_temp AS $$
 DECLARE alter_table text := 'alter table (?:if exists )?(?:only )?';
 BEGIN
-  IF tag = 'ALTER PUBLICATION' THEN
-    IF current_setting('@mirror@.own_ddl', true) = @mirror@.own_ddl_mark() THEN RETURN; END IF;
+  IF @mirror@.is_own_ddl() THEN
+    RETURN;
+  ELSIF tag IN ('CREATE TRIGGER', 'DROP TRIGGER', 'COMMENT') THEN
+    IF statement ~* 'trigger|SQL function' AND @mirror@.message_prefix() IS NOT NULL THEN PERFORM @mirror@.save_notes(statement); END IF;
+  ELSIF tag = 'ALTER PUBLICATION' THEN
     -- Restoring part of a dump adds a table that was published when it was created.
     PERFORM @mirror@.stand_aside(t) FROM @mirror@.tables_between(statement, 'alter publication @mirror@ add table (?:only )?', '', path) t;
   ELSIF statement ~* 'unlogged|expression|concurrently' THEN

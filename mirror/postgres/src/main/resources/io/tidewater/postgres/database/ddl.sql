@@ -141,7 +141,7 @@ SET
   jit = off AS $$
 DECLARE named oid[];
 BEGIN
-  IF current_setting('@mirror@.own_ddl', true) <> '' AND current_setting('@mirror@.own_ddl', true) = @mirror@.own_ddl_mark() THEN
+  IF @mirror@.is_own_ddl() THEN
     RETURN;
   ELSIF event = 'table_rewrite' THEN
     -- Values may change, or a new column's default move into the rows, and no row is logged.
@@ -156,6 +156,7 @@ BEGIN
     RAISE dependent_objects_still_exist USING MESSAGE = 'Tidewater needs every change from the publication @mirror@',
       HINT = 'Use source.exclude_tables, source.exclude_columns or `tidewater postgres uninstall`.';
   END IF;
+  IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
@@ -191,7 +192,7 @@ DECLARE
   statement pg_catalog.text COLLATE pg_catalog."C";
   starting pg_catalog.bool := TG_EVENT OPERATOR(pg_catalog.=) 'ddl_command_start';
 BEGIN
-  IF starting AND TG_TAG OPERATOR(pg_catalog.<>) 'ALTER TABLE' AND TG_TAG OPERATOR(pg_catalog.<>) 'ALTER PUBLICATION' THEN RETURN; END IF;
+  IF starting AND TG_TAG OPERATOR(pg_catalog.!~) '^(ALTER TABLE|ALTER PUBLICATION|CREATE TRIGGER|DROP TRIGGER|COMMENT)$' THEN RETURN; END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
   nested := pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.>) 0;
   statement := CASE WHEN nested THEN stack ELSE pg_catalog.current_query() END;
@@ -220,7 +221,7 @@ BEGIN
 END $$;
 
 DO $$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = '@mirror@.commit_hook'::regclass) THEN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = '@mirror@.commit_hook'::regclass AND tgname = 'on_commit') THEN
     CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON @mirror@.commit_hook INITIALLY DEFERRED
       FOR EACH ROW EXECUTE FUNCTION @mirror@.on_commit();
     ALTER TABLE @mirror@.commit_hook ENABLE ALWAYS TRIGGER on_commit;

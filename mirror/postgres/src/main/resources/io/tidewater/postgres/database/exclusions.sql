@@ -1,17 +1,19 @@
--- Which columns stay out of the mirror. A pattern of source.exclude_columns hides the columns that it names, also once
--- they are renamed. It also withholds each later column that is named like one of those, since that may be a copy,
--- and each that is generated from one.
+-- Which tables and columns stay out of the mirror. A pattern of source.exclude_columns hides the columns that it names,
+-- also once they are renamed. It also withholds each later column that is named like one of those, since that may be a
+-- copy, and each that is generated from one.
 -- For each pattern, the names that its columns have had. Capture keeps them as aliases, which outlast a table.
 CREATE OR REPLACE FUNCTION @mirror@.hidden_names () RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT coalesce(jsonb_object_agg(pattern, names), '{}') FROM (
     SELECT pattern, jsonb_agg(DISTINCT name) FROM (
-      SELECT unnest(h.patterns), h.name::text FROM pg_trigger g JOIN pg_description ON objoid = g.oid,
-        unnest((jsonb_populate_record(NULL::@mirror@.table_note,
-          CASE WHEN tgfoid = '@mirror@.guard'::regproc AND classoid = 'pg_trigger'::regclass THEN description::jsonb END)).hidden) h
-      WHERE tgfoid = '@mirror@.guard'::regproc AND classoid = 'pg_trigger'::regclass AND strpos(description, '"hidden"') > 0
+      SELECT unnest(h.patterns), h.name::text FROM (
+        SELECT tgrelid FROM pg_trigger g JOIN pg_description ON objoid = g.oid JOIN pg_class c ON c.oid = tgrelid
+        WHERE tgfoid = '@mirror@.guard'::regproc AND classoid = 'pg_trigger'::regclass AND strpos(description, '"hidden"') > 0
+          AND relpersistence <> 't'
+        UNION SELECT key::oid FROM jsonb_each(@mirror@.remembered()) WHERE value ? 'hidden') noted(relation),
+        unnest((@mirror@.note(relation)).hidden) h
       UNION ALL SELECT key, jsonb_array_elements_text(value) FROM jsonb_each(@mirror@.aliases())) known(pattern, name)
-    WHERE @mirror@.settings() -> 'excluded_columns' ? pattern GROUP BY pattern) grouped(pattern, names));
+    WHERE @mirror@.settings() -> 'excluded_columns' ? pattern AND name IS NOT NULL GROUP BY pattern) grouped(pattern, names));
 END $$;
 
 -- Those that no pattern names are the withheld ones, which source.allow_columns can let through.
@@ -34,9 +36,8 @@ BEGIN
     LATERAL (SELECT bool_or(prefix || attname ~ (p.value ->> 'column')) FROM unnest(lineage) prefix) m(matches)
   WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND CASE
     WHEN matches OR EXISTS (SELECT FROM unnest(note.hidden) h
-      WHERE p.key = ANY (h.patterns) AND (h.name = attname OR (h.number = attnum AND note.relation = root))) THEN true
-    WHEN coalesce(attnum <= note.last_column OR (note.last_column IS NOT NULL AND note.relation <> root),
-      p.value -> 'earlier_tables' @> to_jsonb(root::bigint)) THEN false
+      WHERE p.key = ANY (h.patterns) AND (h.name = attname OR h.number = attnum)) THEN true
+    WHEN coalesce(attnum <= note.last_column, p.value -> 'earlier_tables' @> to_jsonb(root::bigint)) THEN false
     ELSE attname ~ (p.value ->> 'name') OR (SELECT @mirror@.hidden_names()) -> p.key ? attname END),
   generated AS (
     SELECT a.attnum, a.attname, pattern, false FROM direct
@@ -48,13 +49,29 @@ BEGIN
   FROM (TABLE direct UNION ALL TABLE generated) every GROUP BY attnum, attname ORDER BY attnum;
 END $$;
 
--- Records the settings, and with each new pattern the tables that are older than it.
-CREATE OR REPLACE FUNCTION @mirror@.configure (wanted jsonb) RETURNS void LANGUAGE sql AS $$
-  SELECT @mirror@.keep('settings', jsonb_set(wanted, '{excluded_columns}', coalesce(jsonb_object_agg(key,
-    value || jsonb_build_object('earlier_tables', coalesce(@mirror@.settings() #> ARRAY['excluded_columns', key, 'earlier_tables'],
-      to_jsonb(ARRAY(SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384))))), '{}')))
-  FROM jsonb_each(wanted -> 'excluded_columns')
-$$;
+-- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of. Null if none has.
+CREATE OR REPLACE FUNCTION @mirror@.excluded_by (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  root oid;
+  name text;
+BEGIN
+  IF @mirror@.settings() -> 'excluded_tables' = '{}' THEN RETURN NULL; END IF;
+  root := coalesce(pg_partition_root(relation), relation);
+  name := @mirror@.qualified_name(root);
+  RETURN (SELECT array_agg(key ORDER BY key) FROM jsonb_each_text(@mirror@.settings() -> 'excluded_tables')
+    WHERE name ~ value OR @mirror@.table_aliases() -> key ? name OR key IN (
+      SELECT unnest((@mirror@.note(id)).excluded_by) FROM (SELECT relation UNION SELECT relid FROM pg_partition_ancestors(relation)) line(id)));
+END $$;
+
+-- Whether a table that no pattern names now has been excluded, whole or in a partition.
+CREATE OR REPLACE FUNCTION @mirror@.is_withheld (root oid, name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF @mirror@.settings() -> 'excluded_tables' = '{}' OR name ~ (@mirror@.settings() ->> 'allow_tables') THEN RETURN false; END IF;
+  RETURN @mirror@.excluded_by(root) IS NOT NULL OR EXISTS (
+    SELECT FROM unnest((@mirror@.parts(root))[2:]) part WHERE CASE
+      WHEN @mirror@.remembered() -> part::text ? 'excluded_by' OR EXISTS (SELECT FROM @mirror@.guards(part) WHERE strpos(description, '"excluded_by"') > 0)
+      THEN @mirror@.excluded_by(part) IS NOT NULL END);
+END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.warn_of_withheld (root regclass, known @mirror@.table_note) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE column_name name;

@@ -38,7 +38,11 @@ DECLARE
 BEGIN
   -- Unless its owner has since chosen another, the identity that it has is ours.
   IF note.former_identity IS NOT NULL AND (own = 'f' OR (own = 'd' AND note.former_identity <> 'd')) THEN
-    own_index := (SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = leaf.oid AND relname = note.former_index);
+    -- The owner may have named any index. Before it refused one on an expression, PostgreSQL would run that as the definer.
+    own_index := (SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid
+      WHERE indrelid = leaf.oid AND relname = note.former_index AND indexprs IS NULL AND indpred IS NULL
+        AND indisunique AND indimmediate AND indisvalid AND NOT EXISTS (
+          SELECT FROM pg_attribute WHERE attrelid = leaf.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND NOT attnotnull));
     own := CASE WHEN own_index IS NOT NULL THEN 'i' WHEN note.former_identity = 'n' THEN 'n' ELSE 'd' END;
   END IF;
   needed := CASE WHEN wanted THEN @mirror@.identity_needed(root, leaf.oid, own, own_index) END;

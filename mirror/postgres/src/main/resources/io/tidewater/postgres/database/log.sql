@@ -16,12 +16,18 @@ END $$;
 -- The stream of an open transaction does not say which subtransaction wrote a message, so the prefix ends in its id.
 -- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
 CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE writer text := '';
+DECLARE
+  content bytea := convert_to(message::text, 'UTF8');
+  subtransaction text;
 BEGIN
-  IF message->>'kind' <> 'tick' THEN
-    PERFORM pg_logical_emit_message(true, '', '');
-    SELECT transactionid INTO writer FROM pg_locks
-    WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' ORDER BY age(transactionid) LIMIT 1;
+  IF message->>'kind' = 'tick' THEN
+    PERFORM pg_logical_emit_message(true, @mirror@.message_prefix(), content);
+    RETURN;
   END IF;
-  PERFORM pg_logical_emit_message(true, @mirror@.message_prefix() || writer, convert_to(message::text, 'UTF8'));
+  PERFORM pg_logical_emit_message(true, '', '');
+  SELECT transactionid INTO subtransaction FROM pg_locks
+  WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' ORDER BY age(transactionid) LIMIT 1;
+  -- A copy of the database has no prefix, and so no message is written.
+  INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), place
+  FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL;
 END $$;

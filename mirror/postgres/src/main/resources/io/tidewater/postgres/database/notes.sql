@@ -1,6 +1,6 @@
 -- What must be remembered of one table or partition. It is the comment on the table's guard trigger, so it is written
 -- under that table's locks alone, goes when the table does, and follows it through a dump.
--- The table's owner can change the comment, so nothing in it is ever run as SQL.
+-- The table's owner can write anything there. So a note can only add to what is excluded, and all else in it is checked.
 DO $$ BEGIN
   IF to_regtype('@mirror@.table_note') IS NULL THEN
     CREATE TYPE @mirror@.hidden_column AS (number smallint, name name, patterns text[]);
@@ -14,13 +14,49 @@ DO $$ BEGIN
       former_identity "char",
       former_index name);
   END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'excluded_by') THEN
+    -- The patterns of source.exclude_tables that have named it, or a table that it was a partition of.
+    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE excluded_by text[];
+  END IF;
+END $$;
+
+-- One note from several in JSON, of which the earlier count for more. What is no note is passed over.
+CREATE OR REPLACE FUNCTION @mirror@.merge_notes (relation oid, written text[]) RETURNS @mirror@.table_note LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  merged @mirror@.table_note;
+  one @mirror@.table_note;
+  json text;
+BEGIN
+  merged.relation := relation;
+  FOREACH json IN ARRAY array_remove(written, NULL) LOOP
+    CONTINUE WHEN octet_length(json) > 1000000;
+    BEGIN
+      one := jsonb_populate_record(NULL::@mirror@.table_note, json::jsonb);
+    EXCEPTION WHEN data_exception OR feature_not_supported OR program_limit_exceeded OR statement_too_complex THEN
+      CONTINUE;
+    END;
+    merged.last_column := coalesce(merged.last_column, one.last_column);
+    IF one.hidden IS NOT NULL THEN
+      merged.hidden := (SELECT array_agg(DISTINCT (number, name, patterns)::@mirror@.hidden_column) FROM (
+        SELECT * FROM unnest(merged.hidden) UNION ALL
+        SELECT CASE WHEN one.relation = relation THEN number END, name, ARRAY(SELECT unnest(patterns)) FROM unnest(one.hidden)) every);
+    END IF;
+    IF one.excluded_by IS NOT NULL THEN
+      merged.excluded_by := ARRAY(SELECT unnest(merged.excluded_by) UNION SELECT unnest(one.excluded_by));
+    END IF;
+    IF merged.former_identity IS NULL THEN
+      merged.former_identity := one.former_identity;
+      merged.former_index := one.former_index;
+    END IF;
+  END LOOP;
+  RETURN merged;
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.note (relation oid) RETURNS @mirror@.table_note LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN jsonb_populate_record(NULL::@mirror@.table_note, coalesce(
-    (SELECT description::jsonb FROM @mirror@.guards(relation) WHERE description IS NOT NULL ORDER BY oid DESC LIMIT 1),
-    @mirror@.former_notes() -> relation::text, '{}'));
+  RETURN @mirror@.merge_notes(relation, coalesce(
+    (SELECT array_agg(description ORDER BY oid DESC) FROM @mirror@.guards(relation) WHERE description IS NOT NULL),
+    ARRAY[@mirror@.former_notes() ->> relation::text]) || (@mirror@.remembered() ->> relation::text));
 END $$;
 
 -- Gives a table the trigger if it is guarded or has something to note, and no trigger otherwise.
@@ -30,21 +66,51 @@ DECLARE
   kept record;
   spare name;
 BEGIN
-  FOR spare IN SELECT tgname FROM @mirror@.guards(part) OFFSET (guarded OR comment IS NOT NULL)::int LOOP
+  -- The table's owner may have made one that lets some writes pass. 30 is BEFORE INSERT OR UPDATE OR DELETE.
+  SELECT g.* INTO kept FROM @mirror@.guards(part) g JOIN pg_trigger t USING (oid)
+  WHERE (guarded OR comment IS NOT NULL) AND tgtype = 30 AND tgqual IS NULL AND cardinality(tgattr) = 0 ORDER BY oid DESC LIMIT 1;
+  FOR spare IN SELECT tgname FROM @mirror@.guards(part) WHERE oid IS DISTINCT FROM kept.oid LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', spare, part);
   END LOOP;
   IF NOT guarded AND comment IS NULL THEN RETURN; END IF;
-  SELECT * INTO kept FROM @mirror@.guards(part);
-  IF NOT FOUND THEN
-    -- With the oid in its name it cannot clash with the trigger that a dump brings.
-    kept.tgname := '@mirror@_guard_' || part::oid;
-    EXECUTE format('CREATE OR REPLACE TRIGGER %I BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION @mirror@.guard()',
-      kept.tgname, part);
+  IF kept.oid IS NULL THEN
+    -- Under this name it cannot clash with the trigger that a dump or a migration brings back.
+    kept.tgname := format('@mirror@_guard_%s_%s', part::oid, xid(pg_current_xact_id()));
+    PERFORM @mirror@.run_with(part, 'TRIGGER', format(
+      'CREATE OR REPLACE TRIGGER %I BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION @mirror@.guard()', kept.tgname, part));
   END IF;
   IF kept.tgenabled IS DISTINCT FROM (CASE WHEN guarded THEN 'A' ELSE 'D' END) THEN
-    EXECUTE format('ALTER TABLE ONLY %s %s TRIGGER %I', part, CASE WHEN guarded THEN 'ENABLE ALWAYS' ELSE 'DISABLE' END, kept.tgname);
+    PERFORM @mirror@.try_alter(part, format('%s TRIGGER %I', CASE WHEN guarded THEN 'ENABLE ALWAYS' ELSE 'DISABLE' END, kept.tgname));
   END IF;
   IF kept.description IS DISTINCT FROM comment THEN
     EXECUTE format('COMMENT ON TRIGGER %I ON %s IS %L', kept.tgname, part, comment);
   END IF;
+END $$;
+
+-- Comes before a statement that may drop or replace a guard or its comment.
+CREATE OR REPLACE FUNCTION @mirror@.save_notes (statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO @mirror@.scratch SELECT tgrelid, description FROM pg_trigger g JOIN pg_description ON objoid = g.oid
+  WHERE classoid = 'pg_trigger'::regclass AND tgfoid = '@mirror@.guard'::regproc
+    -- The name may be out of sight, or spelled otherwise.
+    AND (statement ~* 'SQL function|U&"' OR tgname !~ '^[a-z0-9_]+$' OR strpos(lower(statement), tgname) > 0)
+    AND (SELECT bool_or(relpersistence <> 't') FROM pg_class WHERE oid = tgrelid);
+  IF FOUND THEN PERFORM set_config('@mirror@.saved_notes', 'on', true); END IF;
+END $$;
+
+-- Comes after it, and puts back what it lost.
+CREATE OR REPLACE FUNCTION @mirror@.restore_notes () RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  mark tid := @mirror@.begin_own_ddl();
+  saved record;
+  written text[];
+BEGIN
+  FOR saved IN DELETE FROM @mirror@.scratch WHERE relation IS NOT NULL RETURNING * LOOP
+    written := ARRAY(SELECT description FROM @mirror@.guards(saved.relation));
+    CONTINUE WHEN saved.note = ANY (written) OR @mirror@.owns(saved.relation) IS NOT TRUE;
+    PERFORM @mirror@.fit_guard(saved.relation, @mirror@.is_published(saved.relation) AND (@mirror@.settings() -> 'guard')::boolean,
+      @mirror@.merge_notes(saved.relation, saved.note || written));
+  END LOOP;
+  PERFORM set_config('@mirror@.saved_notes', '', true);
+  PERFORM @mirror@.end_own_ddl(mark);
 END $$;

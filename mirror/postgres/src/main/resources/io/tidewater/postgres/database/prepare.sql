@@ -1,14 +1,30 @@
 -- Makes PostgreSQL log a table's changes.
--- The event triggers skip DDL that runs under this value, which no other role can work out or use again.
-CREATE OR REPLACE FUNCTION @mirror@.own_ddl_mark () RETURNS text LANGUAGE plpgsql AS $$
-BEGIN RETURN encode(sha256(convert_to(@mirror@.message_prefix() || pg_current_xact_id(), 'UTF8')), 'hex');
+-- Runs a statement that needs a privilege which the table's owner may have given up, as for a ledger without UPDATE.
+CREATE OR REPLACE FUNCTION @mirror@.run_with (relation regclass, privilege text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE mark tid;
+BEGIN
+  IF has_table_privilege(relation, privilege) IS NOT FALSE THEN
+    EXECUTE statement;
+    RETURN;
+  END IF;
+  mark := @mirror@.begin_own_ddl();
+  EXECUTE format('GRANT %1$s ON %2$s TO CURRENT_USER; %3$s; REVOKE %1$s ON %2$s FROM CURRENT_USER', privilege, relation, statement);
+  PERFORM @mirror@.end_own_ddl(mark);
+END $$;
+
+-- A table with deferred checks to come cannot be altered. Capture then sees to it after the commit.
+CREATE OR REPLACE FUNCTION @mirror@.try_alter (part regclass, action text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('ALTER TABLE ONLY %s %s', part, action);
+EXCEPTION WHEN object_in_use THEN
+  PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', coalesce(pg_partition_root(part), part)::bigint));
 END $$;
 
 -- Keeps a table from being altered or dropped. LOCK takes a name, which may be another's by the time it is granted.
 CREATE OR REPLACE FUNCTION @mirror@.hold (root regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE name text := root;
 BEGIN
-  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', name);
+  PERFORM @mirror@.run_with(root, 'SELECT', format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', name));
   IF name <> root::text THEN RAISE undefined_table; END IF;
 EXCEPTION WHEN undefined_table OR invalid_schema_name OR syntax_error THEN
   RAISE lock_not_available USING MESSAGE = format('table %s was renamed or dropped while Tidewater waited for it', name);
@@ -18,7 +34,7 @@ END $$;
 -- Unless it is patient, it leaves to capture what can wait and would need further locks.
 CREATE OR REPLACE FUNCTION @mirror@.prepare_table (root oid, patiently boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  outer_mark text := coalesce(current_setting('@mirror@.own_ddl', true), '');
+  mark tid;
   obstacle text;
   wanted boolean;
   published boolean;
@@ -33,14 +49,14 @@ BEGIN
   obstacle := @mirror@.obstacle(root);
   wanted := obstacle IS NULL;
   IF obstacle = 'internal' THEN RETURN; END IF;
-  PERFORM set_config('@mirror@.own_ddl', @mirror@.own_ddl_mark(), true);
+  mark := @mirror@.begin_own_ddl();
   published := @mirror@.is_published(root);
   IF wanted AND NOT published THEN
     PERFORM @mirror@.publish(root);
   ELSIF NOT wanted THEN
     IF published THEN
       RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, obstacle;
-    ELSIF starts_with(obstacle, 'out of reach') THEN
+    ELSIF obstacle ~ '^(out of reach|withheld)' THEN
       RAISE WARNING 'Tidewater does not mirror %: it is %', root::regclass, obstacle;
     END IF;
     -- With a virtual column its updates would fail meanwhile.
@@ -63,14 +79,17 @@ BEGIN
     note.hidden := (SELECT array_agg(hidden) FROM @mirror@.hidden_columns(part.oid));
     note.last_column := CASE WHEN @mirror@.settings() -> 'excluded_columns' <> '{}' AND (wanted OR cardinality(note.hidden) > 0)
       THEN part.relnatts END;
+    -- What is remembered needs no trigger.
+    note.excluded_by := nullif(@mirror@.excluded_by(part.oid),
+      ARRAY(SELECT jsonb_array_elements_text(@mirror@.remembered() -> part.oid::text -> 'excluded_by')));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
       note := @mirror@.fit_identity(root, part, wanted, note);
     END IF;
-    IF wanted OR patiently OR cardinality(note.hidden) > 0 THEN
+    IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0 THEN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
     END IF;
   END LOOP;
-  PERFORM set_config('@mirror@.own_ddl', outer_mark, true);
+  PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
 -- Autovacuum gives way only to a lock that has waited for deadlock_timeout. Waiting for this one holds up no writer.
@@ -80,6 +99,6 @@ SET
 BEGIN
   IF @mirror@.obstacle(root) IS NULL THEN
     PERFORM @mirror@.hold(root);
-    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', root::regclass);
+    PERFORM @mirror@.run_with(root, 'UPDATE', format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', root::regclass));
   END IF;
 END $$;

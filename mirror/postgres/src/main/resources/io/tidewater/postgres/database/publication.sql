@@ -27,14 +27,20 @@ END $$;
 -- Changing the publication locks it until the commit. So that one long transaction which created a table cannot hold up
 -- everyone else's, a transaction waits for it only in its own first 50 ms.
 CREATE OR REPLACE FUNCTION @mirror@.lock_publication (patiently boolean) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE id bigint := hashtextextended('@mirror@', 1);
 BEGIN
-  IF patiently THEN PERFORM pg_advisory_xact_lock(id); END IF;
-  WHILE NOT pg_try_advisory_xact_lock(id) LOOP
-    IF clock_timestamp() > transaction_timestamp() + '50 ms' THEN RETURN false; END IF;
+  IF patiently THEN
+    LOCK TABLE @mirror@.publication_lock IN SHARE UPDATE EXCLUSIVE MODE;
+    RETURN true;
+  END IF;
+  LOOP
+    BEGIN
+      LOCK TABLE @mirror@.publication_lock IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+      RETURN true;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() > transaction_timestamp() + '50 ms' THEN RETURN false; END IF;
+    END;
     PERFORM pg_sleep(0.002);
   END LOOP;
-  RETURN true;
 END $$;
 
 -- A table that cannot be added now waits for a copy, which asks again.
@@ -46,7 +52,7 @@ BEGIN
   IF @mirror@.lock_publication(false) THEN
     -- Before 15.13, 16.9 and 17.5, a transaction that writes to a table both before and after it is added makes the
     -- sender skip that table for good.
-    EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', root);
+    PERFORM @mirror@.run_with(root, 'UPDATE', format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', root));
     EXECUTE format('ALTER PUBLICATION @mirror@ ADD TABLE ONLY %s', root);
   END IF;
 END $$;

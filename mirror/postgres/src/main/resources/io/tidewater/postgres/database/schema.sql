@@ -1,5 +1,5 @@
 -- The schema, what it remembers, and the publication. @mirror@ stands for the name that they share with the slot.
--- No table holds anything: pg_dump would need the right to read it, and a FOR ALL TABLES publication would pass it on.
+-- No table holds anything private or lasting: pg_dump must read it, and a FOR ALL TABLES publication would pass a logged one on.
 CREATE SCHEMA IF NOT EXISTS @mirror@;
 
 -- Until ddl.sql replaces it, this keeps the event triggers from running what is half installed.
@@ -17,12 +17,12 @@ END $$;
 SELECT
   @mirror@.keep (name, '{}')
 FROM
-  unnest(ARRAY['settings', 'history', 'triggers_as_installed', 'former_notes', 'aliases']) name
+  unnest(ARRAY['settings', 'history', 'triggers_as_installed', 'former_notes', 'aliases', 'table_aliases', 'remembered']) name
 WHERE
   to_regproc('@mirror@.' || name) IS NULL;
 
--- Anyone may write a message to the log, so ours carry a prefix that only the owner can read. A dump has none of a
--- materialized view's rows, so in a restored copy this is null.
+-- Anyone may write a message to the log, so ours carry a prefix that few can read, and have a receipt. A dump has none of
+-- a materialized view's rows, so in a restored copy this is null.
 CREATE OR REPLACE FUNCTION @mirror@.message_prefix () RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass('@mirror@.secret') AND relispopulated) THEN RETURN NULL; END IF;
@@ -43,9 +43,12 @@ END $$;
 -- Always empty. Inserting a row makes on_commit run when the transaction commits.
 CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
 
-ALTER TABLE @mirror@.commit_hook
-ADD IF NOT EXISTS relations oid[],
-ADD IF NOT EXISTS types oid[];
+-- Altering it waits for whoever has read it.
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.commit_hook'::regclass AND attname = 'types') THEN
+    ALTER TABLE @mirror@.commit_hook ADD IF NOT EXISTS relations oid[], ADD types oid[];
+  END IF;
+END $$;
 
 DO $$
 DECLARE part regclass;

@@ -12,9 +12,12 @@ BEGIN
   END IF;
 END $$;
 
--- A table and all its partitions, at every level.
+-- A table and then all its partitions, at every level. pg_partition_tree would lock them.
 CREATE OR REPLACE FUNCTION @mirror@.parts (root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN root || ARRAY(SELECT relid::oid FROM pg_partition_tree(root) WHERE relid <> root);
+BEGIN
+  IF pg_partition_root(root) IS NULL THEN RETURN ARRAY[root]; END IF;
+  RETURN ARRAY(WITH RECURSIVE tree(oid) AS (
+    SELECT root UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid WHERE NOT inhdetachpending) TABLE tree);
 END $$;
 
 -- The columns that logical decoding sends.
@@ -48,7 +51,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.owns (relation oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   SELECT pg_has_role(n.nspowner, c.relowner, 'USAGE') AND has_schema_privilege(n.nspowner, c.relnamespace, 'USAGE')
-  FROM pg_class c, pg_namespace n WHERE c.oid = relation AND n.nspname = '@mirror@');
+  FROM pg_class c, pg_namespace n WHERE c.oid = relation AND n.nspname = '@mirror@' LIMIT 1);
 END $$;
 
 -- The statements that would let that role mirror a table or partition.
@@ -76,6 +79,8 @@ BEGIN
     RETURN 'internal';
   ELSIF t.name !~ (@mirror@.settings() ->> 'include_tables') OR t.name ~ (@mirror@.settings() ->> 'exclude_tables') THEN
     RETURN 'excluded';
+  ELSIF @mirror@.is_withheld(root, t.name) THEN
+    RETURN 'withheld, since it may hold the rows of an excluded table. To mirror it, add it to source.allow_tables';
   END IF;
   IF t.relkind = 'p' THEN
     t.relpersistence := CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))

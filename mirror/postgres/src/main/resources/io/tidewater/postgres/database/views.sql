@@ -79,7 +79,8 @@ BEGIN RETURN (
         FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @mirror@.uses_whole_row(target, c.oid) whole
       WHERE c.oid = ANY (ARRAY(SELECT object FROM uses WHERE catalog = 'pg_class'::regclass)) ORDER BY c.oid))
-  WHERE printed IS NOT NULL);
+  -- Capture must be able to read every notice.
+  WHERE octet_length(printed) < 1000000);
 END $$;
 
 -- The query is 'printed', 'kept' as the mirror has it, or 'doubted' until capture prints it.
@@ -87,7 +88,7 @@ CREATE OR REPLACE FUNCTION @mirror@.announce_view (target oid, query text) RETUR
 DECLARE definition json;
 BEGIN
   -- Transactions that announce views share this lock, and capture takes it alone. So its word never commits after a newer one.
-  PERFORM pg_advisory_xact_lock_shared(hashtextextended('@mirror@', 3));
+  LOCK TABLE @mirror@.views_lock IN ROW EXCLUSIVE MODE;
   -- DDL acts on the newest catalog, but these functions read it as of the transaction's snapshot.
   IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
     query := 'doubted';
@@ -111,7 +112,7 @@ SET
 SET
   lock_timeout = '50ms' AS $$
 BEGIN
-  IF NOT pg_try_advisory_xact_lock(hashtextextended('@mirror@', 3)) THEN RETURN false; END IF;
+  LOCK TABLE @mirror@.views_lock IN SHARE ROW EXCLUSIVE MODE NOWAIT;
   PERFORM @mirror@.announce_view(target, 'printed');
   RETURN true;
 EXCEPTION WHEN lock_not_available THEN

@@ -1,0 +1,112 @@
+package io.tidewater.postgres.database;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Json;
+import io.tidewater.base.Setting;
+import io.tidewater.base.Settings;
+import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ExcludedColumn;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What stays out of the mirror. The mirror keeps its own record of that, which outlasts all that is installed. */
+public final class Exclusions {
+    /** The topic of the database's attributes that holds what {@code remember} in {@code memory.sql} returns. */
+    public static final String RECORD = "exclusions";
+
+    /** The topic that holds the {@link #lastChoice} under which every table was last described. */
+    public static final String IN_FORCE = "choice";
+
+    private Exclusions() {}
+
+    /** The settings that choose tables and columns, as far as they differ from their defaults. */
+    static Attributes choice(ClusterConfig config) {
+        return Attributes.of(Stream.of(
+                        Settings.SOURCE_TABLES,
+                        Settings.SOURCE_EXCLUDE_TABLES,
+                        Settings.SOURCE_EXCLUDE_COLUMNS,
+                        Settings.SOURCE_ALLOW_TABLES,
+                        Settings.SOURCE_ALLOW_COLUMNS)
+                .filter(setting -> !config.get(setting).equals(setting.defaultText()))
+                .collect(Collectors.toMap(Setting::name, config::get)));
+    }
+
+    /** Names the last change of those settings, if there has been one. */
+    public static Attributes lastChoice(Link link) {
+        return Attributes.NONE.with(
+                "transaction",
+                link.one("SELECT @mirror@.settings() ->> 'chosen_in'", row -> Optional.ofNullable(row.getString(1))));
+    }
+
+    /** Whether the database last got other settings than these, so that capture has yet to start with them. */
+    public static boolean awaitRestart(Link link, ClusterConfig config) {
+        return Installation.has(link, "settings")
+                && link.test(
+                        "SELECT coalesce(@mirror@.settings() -> 'choice', '{}') <> ?::jsonb",
+                        Json.text(choice(config)));
+    }
+
+    /**
+     * Gives the database back what it may have forgotten.
+     *
+     * @param sameDatabase whether the catalog's oids still hold
+     */
+    public static void recall(Link link, ClusterConfig config, Catalog.Stored catalog, boolean sameDatabase) {
+        Map<String, String> record = catalog.database().topic(RECORD).values();
+        ObjectNode memory = Json.MAPPER.createObjectNode();
+        if (record.isEmpty()) { // Version 0.3.0 kept only each table's excluded columns.
+            List<String> patterns = Patterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS));
+            for (MirroredTable table : catalog.tables()) {
+ memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
+ }
+        }
+        record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
+        link.update("SELECT @mirror@.recall(?::jsonb, ?)", Json.text(memory), sameDatabase);
+    }
+
+    private record Hidden(int number, String name, List<String> patterns) {}
+
+    private record Note(long relation, String name, int lastColumn, List<Hidden> hidden) {}
+
+    private static Note noteOf(MirroredTable mirrored, List<String> patterns) {
+        SourceTable table = mirrored.source();
+        return new Note(
+                table.oid(),
+                table.toString(),
+                table.lastColumnNumber(),
+                ExcludedColumn.of(mirrored.schema()).stream()
+                        .map(column -> new Hidden(column.id(), column.name(), patterns))
+                        .toList());
+    }
+
+    /** A sentence each on the tables and the columns that stay out although no pattern names them, if there are any. */
+    public static List<String> withheld(Link link) {
+        return Stream.of(
+                        sentence(link, "the rows of an excluded table", Settings.SOURCE_ALLOW_TABLES, """
+                        SELECT @mirror@.qualified_name(oid) FROM pg_class
+                        WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 AND @mirror@.settings() -> 'excluded_tables' <> '{}'
+                          THEN starts_with(@mirror@.obstacle(oid), 'withheld') END ORDER BY 1"""),
+                        sentence(link, "the values of an excluded column", Settings.SOURCE_ALLOW_COLUMNS, """
+                        SELECT concat_ws('.', nspname, relname, (hidden).name) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+                          @mirror@.hidden_columns(c.oid)
+                        WHERE relkind IN ('r', 'p') AND CASE WHEN NOT named AND NOT allowed THEN @mirror@.obstacle(c.oid) IS NULL END
+                        ORDER BY 1"""))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Optional<String> sentence(Link link, String content, Setting<String> allowance, String query) {
+        return Optional.of(link.query(query, row -> row.getString(1)))
+                .filter(names -> !names.isEmpty())
+                .map(names -> "Withheld, since they may hold %s: %s. To mirror one, add it to %s."
+                        .formatted(content, Names.some(names), allowance.name()));
+    }
+}

@@ -1,0 +1,78 @@
+-- What has been excluded, apart from the tables' notes. It is kept here, where no table's owner can change it, and
+-- capture keeps it in the mirror too, where it outlasts this schema.
+CREATE OR REPLACE FUNCTION @mirror@.qualified_name (relation oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (SELECT max(nspname || '.' || relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation);
+END $$;
+
+-- Unites two objects whose values are lists of names.
+CREATE OR REPLACE FUNCTION @mirror@.united (one jsonb, other jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
+  SELECT coalesce(jsonb_object_agg(key, names), '{}') FROM (
+    SELECT key, jsonb_agg(DISTINCT name) FROM (SELECT * FROM jsonb_each(one) UNION ALL SELECT * FROM jsonb_each(other)) lists,
+      jsonb_array_elements_text(lists.value) names(name) GROUP BY key) grouped(key, names)
+$$;
+
+-- Brings the record up to date, and returns all of it. Unless it is thorough, it relies on the notes for columns.
+CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  of_columns jsonb := @mirror@.settings() -> 'excluded_columns';
+  of_tables jsonb := @mirror@.settings() -> 'excluded_tables';
+  tables jsonb;
+  column_names jsonb := '{}';
+  table_names jsonb;
+BEGIN
+  SELECT coalesce(jsonb_object_agg(oid, entry || jsonb_build_object('relation', oid, 'name', @mirror@.qualified_name(oid))), '{}')
+  INTO tables FROM (
+    SELECT oid FROM pg_class WHERE (of_columns <> '{}' OR of_tables <> '{}') AND relkind IN ('r', 'p') AND relpersistence <> 't'
+      AND oid >= 16384 AND relnamespace <> '@mirror@'::regnamespace OFFSET 0) c, @mirror@.note(oid) note,
+    jsonb_strip_nulls(jsonb_build_object('last_column', note.last_column, 'excluded_by', @mirror@.excluded_by(oid), 'hidden', (
+      SELECT jsonb_agg(DISTINCT h) FROM (
+        SELECT number, name, ARRAY(SELECT p FROM unnest(patterns) p WHERE of_columns ? p) AS patterns FROM unnest(note.hidden)
+        UNION ALL SELECT (hidden).* FROM @mirror@.hidden_columns(oid) WHERE thoroughly) h WHERE patterns <> '{}'))) entry
+  WHERE entry <> '{}';
+  PERFORM @mirror@.keep('remembered', tables);
+  IF of_columns <> '{}' THEN column_names := @mirror@.hidden_names(); END IF;
+  PERFORM @mirror@.keep('aliases', column_names);
+  SELECT coalesce(jsonb_object_agg(key, value), '{}') INTO table_names FROM jsonb_each(@mirror@.united(@mirror@.table_aliases(), (
+    SELECT jsonb_object_agg(pattern, names) FROM (
+      SELECT pattern, jsonb_agg(value -> 'name') FROM jsonb_each(tables), jsonb_array_elements_text(value -> 'excluded_by') patterns(pattern)
+      WHERE value ->> 'name' !~ (of_tables ->> pattern) AND coalesce(pg_partition_root(key::oid), key::oid) = key::oid
+      GROUP BY pattern) renamed(pattern, names))))
+  WHERE of_tables ? key;
+  PERFORM @mirror@.keep('table_aliases', table_names);
+  RETURN tables || jsonb_build_object('patterns', of_columns, 'aliases', column_names, 'table_aliases', table_names);
+END $$;
+
+-- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
+CREATE OR REPLACE FUNCTION @mirror@.recall (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @mirror@.keep('aliases', @mirror@.united(@mirror@.aliases(), memory -> 'aliases'));
+  PERFORM @mirror@.keep('table_aliases', @mirror@.united(@mirror@.table_aliases(), memory -> 'table_aliases'));
+  -- A new installation takes every table to be older than the patterns.
+  PERFORM @mirror@.keep('settings', jsonb_set(@mirror@.settings(), '{excluded_columns}', coalesce(jsonb_object_agg(key,
+    value || jsonb_build_object('earlier_tables', CASE WHEN memory -> 'patterns' -> key IS NULL THEN value -> 'earlier_tables'
+      WHEN same_database THEN memory -> 'patterns' -> key -> 'earlier_tables' ELSE '[]' END)), '{}')))
+  FROM jsonb_each(@mirror@.settings() -> 'excluded_columns');
+  PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, entry), '{}')) FROM (
+    WITH entries AS MATERIALIZED (
+      SELECT value, value ->> 'name' AS name,
+        (SELECT oid FROM pg_class WHERE same_database AND oid = (value ->> 'relation')::oid AND relkind IN ('r', 'p')) AS kept
+      FROM (SELECT * FROM jsonb_each(@mirror@.remembered()) UNION ALL SELECT * FROM jsonb_each(memory)) every WHERE key ~ '^[0-9]+$'),
+    named AS MATERIALIZED (
+      SELECT c.oid, nspname || '.' || relname AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
+    SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((CASE WHEN kept IS NULL THEN value - 'relation' ELSE value END)::text)))
+      || jsonb_build_object('name', @mirror@.qualified_name(id))
+    FROM entries LEFT JOIN named USING (name), coalesce(kept, named.oid) id WHERE id IS NOT NULL GROUP BY id) tables(id, entry);
+  PERFORM @mirror@.remember(false);
+END $$;
+
+-- Records the settings, and with each new pattern the tables that are older than it and all that it names now.
+CREATE OR REPLACE FUNCTION @mirror@.configure (wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  wanted := wanted || jsonb_build_object('chosen_in', CASE WHEN wanted -> 'choice' = coalesce(@mirror@.settings() -> 'choice', '{}')
+    THEN @mirror@.settings() ->> 'chosen_in' ELSE pg_current_xact_id()::text END);
+  PERFORM @mirror@.keep('settings', jsonb_set(wanted, '{excluded_columns}', coalesce(jsonb_object_agg(key,
+    value || jsonb_build_object('earlier_tables', coalesce(@mirror@.settings() #> ARRAY['excluded_columns', key, 'earlier_tables'],
+      to_jsonb(ARRAY(SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384))))), '{}')))
+  FROM jsonb_each(wanted -> 'excluded_columns');
+  PERFORM @mirror@.remember(true);
+END $$;

@@ -1,0 +1,56 @@
+-- What proves that a message or a statement is Tidewater's own. No secret can: pg_read_all_data reads wherever one is kept.
+-- The proof is a row that no other role can write. These tables are unlogged, so that no publication passes them on.
+DO $$ BEGIN
+  IF to_regclass('@mirror@.receipts') IS NULL THEN
+    -- Where in the log each notice is. The row at 0/0 names the transaction after which no receipt is missing.
+    CREATE UNLOGGED TABLE @mirror@.receipts (writer xid8 NOT NULL, place pg_lsn NOT NULL);
+    CREATE INDEX ON @mirror@.receipts (writer);
+    CREATE INDEX ON @mirror@.receipts (place);
+    -- Its rows last for one statement.
+    CREATE UNLOGGED TABLE @mirror@.scratch (relation oid, note text);
+    -- These are only ever locked. Any role could hold an advisory lock.
+    CREATE VIEW @mirror@.publication_lock AS SELECT;
+    CREATE VIEW @mirror@.views_lock AS SELECT;
+  END IF;
+END $$;
+
+-- Receipts start with the installation, and again after a crash or failover has emptied the table.
+CREATE OR REPLACE FUNCTION @mirror@.tend_receipts () RETURNS void LANGUAGE sql AS $$
+  INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), '0/0' WHERE NOT EXISTS (SELECT FROM @mirror@.receipts WHERE place = '0/0');
+  DELETE FROM @mirror@.receipts
+  WHERE place > '0/0' AND place < (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = '@mirror@')
+$$;
+
+-- The stream gives only the low half of a transaction's id. No row means that its commit is not yet visible.
+CREATE OR REPLACE FUNCTION @mirror@.receipts_of (id bigint) RETURNS TABLE (required boolean, places bigint[]) LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM @mirror@.receipts WHERE place = '0/0' AND writer < whole),
+    ARRAY(SELECT (place - '0/0')::bigint FROM @mirror@.receipts WHERE writer = whole)
+  FROM pg_current_snapshot() now, CAST(pg_snapshot_xmax(now)::text AS bigint) next,
+    CAST((next + (id - next)::bit(32)::int)::text AS xid8) whole
+  WHERE pg_visible_in_snapshot(whole, now)
+$$;
+
+-- The event triggers skip Tidewater's own DDL. The setting leads to its row, since a scan would make serializable transactions conflict.
+CREATE OR REPLACE FUNCTION @mirror@.is_own_ddl () RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE mark text := current_setting('@mirror@.own_ddl', true);
+BEGIN
+  IF (mark ~ '^[(][0-9]{1,9},[0-9]{1,4}[)]$') IS NOT TRUE THEN RETURN false; END IF;
+  RETURN EXISTS (SELECT FROM @mirror@.scratch WHERE ctid = mark::tid AND relation IS NULL);
+END $$;
+
+-- Returns what end_own_ddl takes.
+CREATE OR REPLACE FUNCTION @mirror@.begin_own_ddl () RETURNS tid LANGUAGE plpgsql AS $$
+DECLARE mark tid;
+BEGIN
+  IF @mirror@.is_own_ddl() THEN RETURN NULL; END IF;
+  INSERT INTO @mirror@.scratch DEFAULT VALUES RETURNING ctid INTO mark;
+  PERFORM set_config('@mirror@.own_ddl', mark::text, true);
+  RETURN mark;
+END $$;
+
+CREATE OR REPLACE FUNCTION @mirror@.end_own_ddl (mark tid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF mark IS NULL THEN RETURN; END IF;
+  DELETE FROM @mirror@.scratch WHERE ctid = mark;
+  PERFORM set_config('@mirror@.own_ddl', '', true);
+END $$;

@@ -1,0 +1,142 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Exclusions;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.testkit.Eventually;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What was excluded stays out, whatever happens to the guard, the installation or the table's name. */
+class LastingExclusionsTest extends OnEachVersion {
+    private static final List<String> ID = List.of("1");
+
+    /** Capture is down meanwhile, so that the database alone must remember. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRenamedColumnOutlastsItsGuard(boolean superuser) throws IOException {
+        Map<String, String> losses = Map.of(
+                "dropped", "DROP TRIGGER %I ON %s",
+                "cleared", "COMMENT ON TRIGGER %I ON %s IS NULL",
+                "emptied", "COMMENT ON TRIGGER %I ON %s IS ''{}''",
+                "replaced",
+                        "CREATE OR REPLACE TRIGGER %I BEFORE UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+        Roles.create(rig);
+        Roles.as(rig, "owner", "CREATE TABLE first AS SELECT 1 AS id, 'hidden' AS password");
+        rig.set("source.exclude_columns", "password");
+        Roles.install(rig, superuser);
+        rig.start();
+        rig.stopCapture();
+        losses.forEach((table, statement) -> Roles.as(
+                rig,
+                "owner",
+                "CREATE TABLE # AS TABLE first; ALTER TABLE # RENAME password TO digest_#".replace("#", table),
+                "DO $$ BEGIN EXECUTE (SELECT format('%s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgrelid = '%s'::regclass); END $$"
+                        .formatted(statement, table),
+                "ALTER TABLE %s ALTER id SET NOT NULL".formatted(table)));
+        rig.startCapture();
+
+        assertThat(contentsOnceServing())
+                .isEqualTo(Map.of("first", ID, "dropped", ID, "cleared", ID, "emptied", ID, "replaced", ID));
+    }
+
+    @Test
+    void allOutlastsUninstalling() throws IOException {
+        rig.sql(
+                "CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE keys AS SELECT 'hidden' AS key",
+                "CREATE TABLE doors AS SELECT 1 AS password");
+        rig.set("source.exclude_columns", "users.password");
+        rig.set("source.exclude_tables", "keys");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE backup AS TABLE users; ALTER TABLE users RENAME password TO legacy; ALTER TABLE users ADD password text",
+                "ALTER TABLE keys RENAME TO keys_old");
+        Eventually.until(
+                "the mirror has recorded that",
+                () -> rig.settled().database().toString().contains("keys_old")
+                        || rig.contents().containsKey("keys_old"));
+        rig.stopCapture();
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        rig.sql(
+                "ALTER TABLE users RENAME legacy TO older; ALTER TABLE keys_old RENAME TO keys_older; CREATE TABLE keys ()",
+                "CREATE TABLE meanwhile AS TABLE backup");
+        rig.install();
+        rig.startCapture();
+
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("users", ID, "backup", ID, "meanwhile", ID, "doors", ID));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theRowsOfAnExcludedTableStayOutUntilTheyAreAllowed(boolean superuser) throws IOException {
+        Roles.create(rig);
+        Roles.as(rig, "owner", """
+                CREATE TABLE keys AS SELECT 1 AS id; CREATE TABLE pay (id int) PARTITION BY LIST (id);
+                CREATE TABLE pay_1 PARTITION OF pay FOR VALUES IN (1); INSERT INTO pay VALUES (1);
+                CREATE TABLE open (id int) PARTITION BY LIST (id); CREATE TABLE plain AS SELECT 1 AS id""");
+        rig.set("source.exclude_tables", "keys*,pay");
+        Roles.install(rig, superuser);
+        rig.start();
+        assertThat(rig.query("SELECT tgrelid::regclass FROM pg_trigger WHERE tgname ~ '_guard'"))
+                .containsExactly("open", "plain");
+        rig.stopCapture();
+        Roles.as(
+                rig,
+                "owner",
+                "ALTER TABLE keys RENAME TO renamed; ALTER TABLE pay DETACH PARTITION pay_1",
+                "CREATE TABLE pay_2 PARTITION OF pay FOR VALUES IN (2); INSERT INTO pay VALUES (2)",
+                "ALTER TABLE pay DETACH PARTITION pay_2 CONCURRENTLY",
+                "CREATE TABLE keys_new AS SELECT 1 AS id; ALTER TABLE keys_new RENAME TO later",
+                "CREATE TABLE keys_part AS SELECT 1 AS id; ALTER TABLE open ATTACH PARTITION keys_part DEFAULT");
+        rig.startCapture();
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("plain", ID));
+        try (Link link = Database.of(rig.config()).connect()) {
+            assertThat(Exclusions.withheld(link).getFirst())
+                    .contains("public.later, public.open, public.pay_1, public.pay_2, public.renamed.");
+        }
+
+        rig.stopCapture();
+        rig.set("source.allow_tables", "pay_1");
+        rig.startCapture();
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("plain", ID, "pay_1", ID));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LOCK unrelated", "CREATE TABLE later (id int, ssn int)"})
+    void captureServesOnlyOnceANewExclusionIsInForce(String open) throws IOException, SQLException {
+        rig.sql("CREATE TABLE unrelated (id int); CREATE TABLE users (id int, ssn int)");
+        rig.start();
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "ssn");
+        try (Connection other = rig.connect()) {
+            other.createStatement().execute("BEGIN; " + open);
+            rig.startCapture();
+            rig.settled();
+            Eventually.until(
+                    "capture waits",
+                    () -> rig.report().serving() || rig.problems().toString().contains("Waiting for a lock"));
+            assertThat(rig.report().serving()).isFalse();
+            other.createStatement().execute("COMMIT");
+        }
+        Eventually.until("capture serves", () -> rig.report().serving());
+        rig.sql("CREATE TABLE IF NOT EXISTS later (id int, ssn int); INSERT INTO users VALUES (1, 2); INSERT INTO later VALUES (1, 2)");
+
+        assertThat(rig.contents()).isEqualTo(Map.of("unrelated", List.of(), "users", ID, "later", ID));
+    }
+
+    private Map<String, List<String>> contentsOnceServing() {
+        Eventually.until("capture serves", () -> rig.report().serving());
+        return rig.contents();
+    }
+}
