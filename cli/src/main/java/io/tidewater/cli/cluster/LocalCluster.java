@@ -62,14 +62,7 @@ public final class LocalCluster {
     /** Writes the cluster's file, or brings it in line with the plan. */
     public static LocalCluster prepare(Path folder, ClusterPlan plan) {
         Path dir = canonical(folder);
-        if (!exists(dir)) {
-            ClusterConfig config = plan.create(dir);
-            config.nodes().forEach(Ports::requireFree);
-            Preflight.check(config);
-            ConfigFile.write(dir.resolve(CONFIG_FILE), config);
-            if (PostgresMirror.isUsedBy(config)) {
-                PostgresMirror.install(config); // Only now, since uninstalling needs the file.
-            }
+        if (!exists(dir) && create(dir, plan)) {
             return new LocalCluster(dir);
         }
         LocalCluster cluster = new LocalCluster(dir);
@@ -82,6 +75,20 @@ public final class LocalCluster {
             System.err.println("Nodes that are running keep their old settings until they restart.");
         }
         return amended.equals(cluster.config) ? cluster : cluster.reconfigured(amended);
+    }
+
+    /** Returns false if another command has created the cluster meanwhile. */
+    private static boolean create(Path dir, ClusterPlan plan) {
+        ClusterConfig config = plan.create(dir);
+        config.nodes().forEach(Ports::requireFree);
+        Preflight.check(config);
+        if (!ConfigFile.writeIfAbsent(dir.resolve(CONFIG_FILE), config)) {
+            return false;
+        }
+        if (PostgresMirror.isUsedBy(config)) {
+            PostgresMirror.install(config); // Only now, since uninstalling needs the file.
+        }
+        return true;
     }
 
     public LocalCluster reconfigured(ClusterConfig replacement) {

@@ -59,7 +59,7 @@ public final class PostgresMirror {
         try (Link link = Database.of(cluster.config()).connect()) {
             Dependents.requireNone(link);
             stopCapture(cluster);
-            return Installation.uninstall(link, table -> System.err.println("Waiting for a lock on " + table + "."));
+            return Installation.uninstall(link, System.err::println);
         }
     }
 

@@ -42,7 +42,7 @@ public final class PostgresCommand {
     void uninstall(@Mixin DirOption folder) {
         System.out.println(
                 PostgresMirror.uninstall(open(folder))
-                        ? "Removed the slot, publication, triggers and schema, and restored the tables' replica identities."
+                        ? "Removed the slot, publication, triggers and schema, and restored the replica identities within reach."
                         : "The database holds nothing of this mirror.");
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.base;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -60,6 +61,37 @@ public final class ConfigFile {
 
     /** Replaces the file whole, readable by its owner alone. */
     public static void write(Path file, ClusterConfig config) {
+        try {
+            Files.move(draft(file, config), file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncName(file);
+        } catch (IOException e) {
+            throw cannotWrite(file, e);
+        }
+    }
+
+    /** Of several processes that do this at once, one gets true. */
+    public static boolean writeIfAbsent(Path file, ClusterConfig config) {
+        try {
+            Path draft = draft(file, config);
+            try {
+                Files.createLink(file, draft);
+            } catch (FileAlreadyExistsException _) {
+                return false;
+            } finally {
+                Files.delete(draft);
+            }
+            DurableFiles.syncName(file);
+            return true;
+        } catch (IOException e) {
+            throw cannotWrite(file, e);
+        }
+    }
+
+    private static UserError cannotWrite(Path file, IOException cause) {
+        return new UserError("Cannot write %s: %s".formatted(file, cause), cause);
+    }
+
+    private static Path draft(Path file, ClusterConfig config) throws IOException {
         Path folder = folder(file);
         List<String> lines = new ArrayList<>(
                 List.of("# A Tidewater cluster. This file holds passwords.", ID + " = " + config.id(), ""));
@@ -71,16 +103,10 @@ public final class ConfigFile {
         new TreeMap<>(config.settings()).forEach((name, text) -> lines.add(name + " = " + text));
         lines.add("");
         new TreeMap<>(config.secrets()).forEach((secret, value) -> lines.add(secret.key() + " = " + value));
-        try {
-            // A temporary file is created with no access for others.
-            DurableFiles.createDirectories(folder);
-            Path draft = Files.createTempFile(folder, "cluster", ".draft");
-            Files.write(draft, lines, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.syncName(file);
-        } catch (IOException e) {
-            throw new UserError("Cannot write %s: %s".formatted(file, e), e);
-        }
+        // A temporary file is created with no access for others.
+        DurableFiles.createDirectories(folder);
+        return Files.write(
+                Files.createTempFile(folder, "cluster", ".draft"), lines, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     }
 
     private static Map<String, String> entries(Path file) {

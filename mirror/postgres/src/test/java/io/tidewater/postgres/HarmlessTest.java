@@ -145,6 +145,6 @@ class HarmlessTest extends OnEachVersion {
                 "CREATE TABLE t (id int NOT NULL UNIQUE, v int); ALTER TABLE t REPLICA IDENTITY USING INDEX t_id_key",
                 "CREATE PUBLICATION search FOR TABLE t (id)");
         assertThatThrownBy(() -> Readiness.check(rig.config()))
-                .hasMessageContainingAll("public.t needs REPLICA IDENTITY FULL", "publication search");
+                .hasMessageContainingAll("public.t is in need of REPLICA IDENTITY FULL", "publication search");
     }
 }

@@ -80,13 +80,26 @@ class OtherRolesTest extends OnEachVersion {
         rig.start();
         String prefix = Database.of(rig.config()).messagePrefix();
         for (String mark :
-                List.of("encode(sha256(convert_to('%s' || pg_current_xact_id(), 'UTF8')), 'hex')", "'(0,1)'")) {
+                List.of("'(0,1)'", "encode(sha256(convert_to('%s' || pg_current_xact_id(), 'UTF8')), 'hex')")) {
             as(
                     "owner",
                     named("SELECT set_config('#.own_ddl', %s, true); ALTER TABLE t ALTER v TYPE int USING v * 10")
                             .formatted(mark.replace("%s", prefix)));
+            rig.assertMirrored();
         }
-        rig.assertMirrored();
+    }
+
+    @Test
+    void aStatementOnOnesOwnTableTakesNoOtherOutOfThePublication() {
+        Roles.install(rig, true);
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE SCHEMA AUTHORIZATION owner");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        as("owner", "CREATE TEMP TABLE mine (); DO $$ BEGIN ALTER TABLE mine /* ALTER TABLE t SET UNLOGGED */ ADD n int; END $$");
+        // The definer's search path has another "$user" than the caller's.
+        assertThatThrownBy(() -> as("owner", "CREATE TABLE owner.t (); DO $$ BEGIN ALTER TABLE t SET UNLOGGED; END $$"))
+                .hasMessageContaining("Name the table with its schema");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
 
     @Test

@@ -7,25 +7,16 @@ import java.util.List;
 final class Clashes {
     private Clashes() {}
 
-    /** Those that would break the application or the copies, each with its fix. */
+    /** Those that would break the copies, each with its fix. */
     static List<String> fatal(Link link) {
-        List<String> clashes = new ArrayList<>(link.query("""
-                SELECT DISTINCT format('%s needs REPLICA IDENTITY FULL, under which its column list in the publication %I would make '
-                  'its updates fail. Give it a primary key, or exclude it.', leaf::regclass, pubname)
-                FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid,
-                  coalesce(pg_partition_root(prrelid), prrelid) root, @mirror@.leaves(root) leaf
-                WHERE CASE WHEN prattrs IS NOT NULL AND (pubupdate OR pubdelete) AND prrelid IN (root, leaf)
-                  THEN @mirror@.obstacle(root) IS NULL AND @mirror@.needs_old_rows(root, leaf) END ORDER BY 1
-                """, row -> row.getString(1)));
-        clashes.addAll(link.query("""
+        return link.query("""
                 SELECT DISTINCT format('A copy reads a table as its owner, through a temporary function. Run GRANT TEMP ON DATABASE %I TO %s.',
                   current_database(), role::regrole)
                 FROM pg_class c, pg_roles me, unnest(ARRAY[relowner, me.oid]) role
                 WHERE rolname = current_user AND NOT rolsuper AND relowner <> me.oid AND CASE
                   WHEN relkind IN ('r', 'p') AND NOT has_database_privilege(role, current_database(), 'TEMP')
                   THEN @mirror@.obstacle(c.oid) IS NULL END ORDER BY 1
-                """, row -> row.getString(1)));
-        return clashes;
+                """, row -> row.getString(1));
     }
 
     /** Those that an operator should know of. */

@@ -185,13 +185,14 @@ public final class Installation {
                 """, positionShift);
     }
 
-    /** By table, a sentence on each that would be mirrored but for missing privileges. */
+    /** By table, a sentence on each that would be mirrored but for missing privileges, or the harm that it would do. */
     public static Map<Long, String> outOfReach(Link link) {
         return link.query("""
                         SELECT root::bigint, format('%s is %s.', root::regclass, obstacle) FROM (
                           SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
-                          WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid)) END
-                        ) tables(root), @mirror@.obstacle(root) obstacle WHERE starts_with(obstacle, 'out of reach')
+                          WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
+                            OR (NOT relispartition AND @mirror@.identity_clash(oid) IS NOT NULL) END
+                        ) tables(root), @mirror@.obstacle(root) obstacle WHERE obstacle ~ '^(out of reach|in need)'
                         """, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }
@@ -259,8 +260,24 @@ public final class Installation {
                 () -> onWait.accept(link.one("SELECT ?::oid::regclass::text", row -> row.getString(1), table)));
     }
 
-    /** Removes everything, and gives tables their former replica identity. Returns false if nothing was there. */
-    public static boolean uninstall(Link link, Consumer<String> onWait) {
+    /** For each table that is out of reach and still has the replica identity that it was given, the statement that undoes that. */
+    private static List<String> unrestorable(Link link) {
+        return link.query("""
+                SELECT format('ALTER TABLE %s REPLICA IDENTITY %s;', c.oid::regclass,
+                  CASE own WHEN 'i' THEN format('USING INDEX %I', own_index) WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END)
+                FROM (SELECT * FROM pg_class WHERE CASE WHEN relkind = 'r' AND oid >= 16384 THEN NOT @mirror@.owns(oid) END) c,
+                  @mirror@.own_identity(ROW(c.*)::pg_class, @mirror@.note(c.oid))
+                WHERE own <> relreplident ORDER BY 1
+                """, row -> row.getString(1));
+    }
+
+    /**
+     * Removes everything, and gives tables their former replica identity. Returns false if nothing was there.
+     *
+     * @param tell gets a sentence on each wait, and on what is left to the operator
+     */
+    public static boolean uninstall(Link link, Consumer<String> tell) {
+        Consumer<String> onWait = table -> tell.accept("Waiting for a lock on %s.".formatted(table));
         Dependents.requireNone(link);
         boolean found = Slot.drop(link);
         if (!exists(link)) {
@@ -273,6 +290,9 @@ public final class Installation {
         }));
         link.run(SHORT_LOCK_WAITS);
         tables(link).forEach(table -> prepare(link, table, onWait));
+        unrestorable(link)
+                .forEach(statement ->
+                        tell.accept("A table is out of reach, and keeps its replica identity. As its owner, run: " + statement));
         inTransaction(link, () -> onWait.accept(OWN_TABLES), () -> {
             Dependents.requireNone(link); // The waits may have been long.
             // The event triggers go with their function, whoever owns them.

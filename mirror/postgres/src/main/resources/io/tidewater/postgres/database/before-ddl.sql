@@ -13,13 +13,17 @@ BEGIN
 END $$;
 
 -- Takes a table out of the publication. If it belongs there, it is put back and copied.
-CREATE OR REPLACE FUNCTION @mirror@.stand_aside (relation regclass) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE mark tid;
+-- A function may run with more rights than its caller has. So a table that surely is the statement's own counts for anyone.
+CREATE OR REPLACE FUNCTION @mirror@.stand_aside (relation regclass, surely boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  mark tid;
+  is_member boolean;
 BEGIN
-  IF NOT EXISTS (
-    SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
-    WHERE pubname = '@mirror@' AND prrelid = relation AND pg_has_role(session_user, relowner, 'MEMBER'))
-  THEN RETURN; END IF;
+  SELECT pg_has_role(session_user, relowner, 'MEMBER') INTO is_member
+  FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
+  WHERE pubname = '@mirror@' AND prrelid = relation AND has_schema_privilege(relnamespace, 'USAGE');
+  IF NOT FOUND OR NOT (is_member OR surely) THEN RETURN; END IF;
+  IF NOT is_member THEN INSERT INTO @mirror@.scratch VALUES (relation); END IF;
   mark := @mirror@.begin_own_ddl();
   PERFORM @mirror@.lock_publication(true);
   EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', relation);
@@ -27,11 +31,25 @@ BEGIN
   PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
+-- PostgreSQL has by now checked the right to alter the statement's own table. No other may have stood aside for a stranger.
+CREATE OR REPLACE FUNCTION @mirror@.check_stood_aside () RETURNS void LANGUAGE plpgsql AS $$
+DECLARE taken regclass;
+BEGIN
+  FOR taken IN DELETE FROM @mirror@.scratch WHERE relation IS NOT NULL AND note IS NULL RETURNING relation LOOP
+    IF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE (classid, objid) = ('pg_class'::regclass, taken)) THEN
+      RAISE insufficient_privilege USING MESSAGE = format('Tidewater took this statement to alter %s', taken),
+        HINT = 'Name the table with its schema.';
+    END IF;
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION @mirror@.before_ddl (tag text, statement text, nested boolean, path name[]) RETURNS void LANGUAGE plpgsql
 SET
   search_path = pg_catalog,
   pg_temp AS $$
-DECLARE alter_table text := 'alter table (?:if exists )?(?:only )?';
+DECLARE
+  alter_table text := 'alter table (?:if exists )?(?:only )?';
+  own oid;
 BEGIN
   IF @mirror@.is_own_ddl() THEN
     RETURN;
@@ -39,11 +57,15 @@ BEGIN
     IF statement ~* 'trigger|SQL function' AND @mirror@.message_prefix() IS NOT NULL THEN PERFORM @mirror@.save_notes(statement); END IF;
   ELSIF tag = 'ALTER PUBLICATION' THEN
     -- Restoring part of a dump adds a table that was published when it was created.
-    PERFORM @mirror@.stand_aside(t) FROM @mirror@.tables_between(statement, 'alter publication @mirror@ add table (?:only )?', '', path) t;
+    PERFORM @mirror@.stand_aside(t, false) FROM @mirror@.tables_between(statement, 'alter publication @mirror@ add table (?:only )?', '', path) t;
   ELSIF statement ~* 'unlogged|expression|concurrently' THEN
+    -- What looks like a comment may be inside a string, so the text is searched both without those and with them.
+    statement := regexp_replace(statement, E'/[*](?:[^*]|[*]+[^*/])*[*]+/|--[^\n]*', ' ', 'g') || ';' || statement;
+    -- The second line of a stack quotes the statement that is running.
+    own := (SELECT t FROM @mirror@.tables_between(statement, E'^[^\n]*\n[^"\n]*"[[:space:]]*' || alter_table, '', path) t WHERE nested);
     -- PostgreSQL refuses these two on a published table.
-    PERFORM @mirror@.stand_aside(t) FROM @mirror@.tables_between(statement, alter_table, ' (?:[^;]* )?set unlogged', path) t;
-    PERFORM @mirror@.stand_aside(t) FROM @mirror@.tables_between(statement, alter_table, ' [^;]*set expression', path) t
+    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, ' (?:[^;]* )?set unlogged', path) t;
+    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, ' [^;]*set expression', path) t
     WHERE @mirror@.has_virtual_column(t) OR statement ~* 'virtual';
     -- DETACH PARTITION CONCURRENTLY hides the rows in a first commit, and fires ddl_command_end only in its second.
     -- It cannot run inside another statement, where a deferred trigger may be forbidden.

@@ -29,6 +29,10 @@ DECLARE
   named oid[] := '{}';
   types oid[] := '{}';
 BEGIN
+  IF tag ~ '^(CREATE|ALTER) (PUBLICATION|SUBSCRIPTION)' THEN
+    RETURN ARRAY(SELECT oid FROM pg_class WHERE CASE WHEN relreplident = 'f' AND @mirror@.is_published(oid)
+      THEN @mirror@.identity_clash(coalesce(pg_partition_root(oid), oid)) IS NOT NULL END);
+  END IF;
   FOR command IN SELECT classid, objid, object_type FROM pg_event_trigger_ddl_commands()
     WHERE schema_name IS DISTINCT FROM 'pg_temp'
   LOOP
@@ -73,10 +77,11 @@ BEGIN
   RETURN CASE WHEN types = '{}' THEN named ELSE named || @mirror@.users_of(types) END;
 END $$;
 
--- Tells the log of dropped tables, and returns those that lost a column or their place in the publication.
+-- Tells the log of dropped tables, and returns those that lost a column, their replica identity or their place in the publication.
 CREATE OR REPLACE FUNCTION @mirror@.touched_by_drop (tag text) RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
   dropped record;
+  lost_index boolean := false;
   named oid[] := '{}';
 BEGIN
   FOR dropped IN SELECT * FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary LOOP
@@ -84,11 +89,18 @@ BEGIN
       PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', dropped.objid::bigint));
     ELSIF dropped.object_type IN ('table column', 'composite type column') THEN
       named := named || dropped.objid || @mirror@.users_of(ARRAY(SELECT reltype FROM pg_class WHERE oid = dropped.objid));
+    ELSIF dropped.object_type = 'index' THEN
+      lost_index := tag <> 'ALTER TABLE' AND tag <> 'DROP TABLE';
     ELSIF tag = 'ALTER PUBLICATION' AND dropped.object_type = 'publication relation' AND dropped.address_args = '{@mirror@}' THEN
       named := named || ARRAY(SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE nspname = dropped.address_names[1] AND relname = dropped.address_names[2]);
     END IF;
   END LOOP;
+  IF lost_index THEN
+    -- The command does not name the index's table, but it has locked it.
+    named := named || ARRAY(SELECT relation FROM pg_locks WHERE CASE WHEN locktype = 'relation' AND pid = pg_backend_pid()
+      AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') THEN @mirror@.lacks_identity(relation) END);
+  END IF;
   RETURN named;
 END $$;
 
@@ -156,6 +168,7 @@ BEGIN
     RAISE dependent_objects_still_exist USING MESSAGE = 'Tidewater needs every change from the publication @mirror@',
       HINT = 'Use source.exclude_tables, source.exclude_columns or `tidewater postgres uninstall`.';
   END IF;
+  IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'unlogged|expression' THEN PERFORM @mirror@.check_stood_aside(); END IF;
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;

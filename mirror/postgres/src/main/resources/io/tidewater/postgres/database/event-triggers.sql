@@ -9,6 +9,10 @@ BEGIN
     IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@mirror@_' || event AND evtenabled <> 'A') THEN
       EXECUTE format('ALTER EVENT TRIGGER @mirror@_%s ENABLE ALWAYS', event);
     END IF;
+    -- A dump could not be restored once their owner was no longer a superuser. Role 10 always is one.
+    IF current_setting('is_superuser')::boolean AND EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@mirror@_' || event AND evtowner <> 10) THEN
+      EXECUTE format('ALTER EVENT TRIGGER @mirror@_%s OWNER TO %s', event, 10::regrole);
+    END IF;
   END LOOP;
 END $$;
 

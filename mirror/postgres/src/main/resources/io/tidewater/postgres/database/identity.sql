@@ -29,27 +29,75 @@ BEGIN RETURN (
   FROM pg_class WHERE oid = leaf);
 END $$;
 
--- Sets a leaf's identity, or gives it back the one that it had. Returns its note as it must then be.
-CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, leaf pg_class, wanted boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
-DECLARE
-  own "char" := leaf.relreplident;
-  own_index name := CASE WHEN own = 'i' THEN @mirror@.identity_index(leaf.oid) END;
-  needed "char";
+-- The identity that a leaf would have without the mirror.
+CREATE OR REPLACE FUNCTION @mirror@.own_identity (leaf pg_class, note @mirror@.table_note, OUT own "char", OUT own_index name) LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  own := leaf.relreplident;
+  own_index := CASE WHEN own = 'i' THEN @mirror@.identity_index(leaf.oid) END;
   -- Unless its owner has since chosen another, the identity that it has is ours.
   IF note.former_identity IS NOT NULL AND (own = 'f' OR (own = 'd' AND note.former_identity <> 'd')) THEN
     -- The owner may have named any index. Before it refused one on an expression, PostgreSQL would run that as the definer.
     own_index := (SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid
       WHERE indrelid = leaf.oid AND relname = note.former_index AND indexprs IS NULL AND indpred IS NULL
         AND indisunique AND indimmediate AND indisvalid AND NOT EXISTS (
-          SELECT FROM pg_attribute WHERE attrelid = leaf.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND NOT attnotnull));
+          SELECT FROM pg_attribute WHERE attrelid = leaf.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND NOT attnotnull) LIMIT 1);
     own := CASE WHEN own_index IS NOT NULL THEN 'i' WHEN note.former_identity = 'n' THEN 'n' ELSE 'd' END;
   END IF;
+END $$;
+
+-- Whether a published table's updates fail, or do not say which row they changed.
+CREATE OR REPLACE FUNCTION @mirror@.lacks_identity (leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE oid = leaf AND CASE WHEN relkind = 'r' AND relreplident <> 'f' AND @mirror@.is_published(leaf)
+  THEN NOT @mirror@.identity_suffices(coalesce(pg_partition_root(leaf), leaf), leaf, relreplident, @mirror@.identity_index(leaf)) END);
+END $$;
+
+-- What REPLICA IDENTITY FULL would break, if the mirror needs it in place of an identity that others rely on.
+CREATE OR REPLACE FUNCTION @mirror@.identity_clash (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  leaf pg_class;
+  line oid[];
+  identity record;
+  clash text;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> '@mirror@') AND NOT EXISTS (SELECT FROM pg_subscription_rel) THEN RETURN NULL; END IF;
+  FOR leaf IN SELECT * FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
+    AND (relreplident <> 'd' OR (SELECT @mirror@.key(root)) = '{}') AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique)
+  LOOP
+    identity := @mirror@.own_identity(leaf, @mirror@.note(leaf.oid));
+    CONTINUE WHEN @mirror@.identity_needed(root, leaf.oid, identity.own, identity.own_index) IS DISTINCT FROM 'f'
+      OR NOT (identity.own_index IS NOT NULL OR (identity.own = 'd'
+        AND EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND indisprimary AND indimmediate)));
+    line := leaf.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf.oid));
+    IF identity.own = 'i' AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = ANY (line)) THEN
+      RETURN 'the subscription that fills it would stop';
+    END IF;
+    SELECT format('its %s publication %I would make its updates fail',
+      CASE WHEN prattrs IS NOT NULL THEN 'column list in the' ELSE 'generated column, being left out of the' END, pubname) INTO clash
+    FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = ANY (line)
+    WHERE (pubupdate OR pubdelete) AND (prattrs IS NOT NULL OR (to_json(p) ->> 'pubgencols' = 'n'
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = leaf.oid AND attgenerated = 's' AND NOT attisdropped)
+      AND (puballtables OR prrelid IS NOT NULL OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid
+        WHERE pnpubid = p.oid AND c.oid = ANY (line)))))
+    ORDER BY pubname LIMIT 1;
+    IF FOUND THEN RETURN clash; END IF;
+  END LOOP;
+  RETURN NULL;
+END $$;
+
+-- Sets a leaf's identity, or gives it back the one that it had. Returns its note as it must then be.
+CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, leaf pg_class, wanted boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
+DECLARE
+  own "char";
+  own_index name;
+  needed "char";
+BEGIN
+  SELECT * INTO own, own_index FROM @mirror@.own_identity(leaf, note);
   needed := CASE WHEN wanted THEN @mirror@.identity_needed(root, leaf.oid, own, own_index) END;
+  IF coalesce(needed, own) <> leaf.relreplident THEN
+    IF NOT @mirror@.try_alter(leaf.oid, 'REPLICA IDENTITY ' || CASE coalesce(needed, own)
+      WHEN 'f' THEN 'FULL' WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' ELSE format('USING INDEX %I', own_index) END)
+    THEN RETURN; END IF;
+  END IF;
   note.former_identity := CASE WHEN needed IS NOT NULL THEN own END;
   note.former_index := CASE WHEN needed IS NOT NULL THEN own_index END;
-  IF coalesce(needed, own) <> leaf.relreplident THEN
-    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', leaf.oid::regclass, CASE coalesce(needed, own)
-      WHEN 'f' THEN 'FULL' WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' ELSE format('USING INDEX %I', own_index) END);
-  END IF;
 END $$;

@@ -105,7 +105,7 @@ DECLARE
   saved record;
   written text[];
 BEGIN
-  FOR saved IN DELETE FROM @mirror@.scratch WHERE relation IS NOT NULL RETURNING * LOOP
+  FOR saved IN DELETE FROM @mirror@.scratch WHERE note IS NOT NULL RETURNING * LOOP
     written := ARRAY(SELECT description FROM @mirror@.guards(saved.relation));
     CONTINUE WHEN saved.note = ANY (written) OR @mirror@.owns(saved.relation) IS NOT TRUE;
     PERFORM @mirror@.fit_guard(saved.relation, @mirror@.is_published(saved.relation) AND (@mirror@.settings() -> 'guard')::boolean,

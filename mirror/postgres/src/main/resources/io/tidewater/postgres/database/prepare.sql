@@ -13,11 +13,13 @@ BEGIN
 END $$;
 
 -- A table with deferred checks to come cannot be altered. Capture then sees to it after the commit.
-CREATE OR REPLACE FUNCTION @mirror@.try_alter (part regclass, action text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.try_alter (part regclass, action text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE format('ALTER TABLE ONLY %s %s', part, action);
+  RETURN true;
 EXCEPTION WHEN object_in_use THEN
   PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', coalesce(pg_partition_root(part), part)::bigint));
+  RETURN false;
 END $$;
 
 -- Keeps a table from being altered or dropped. LOCK takes a name, which may be another's by the time it is granted.
@@ -38,6 +40,7 @@ DECLARE
   obstacle text;
   wanted boolean;
   published boolean;
+  unfit boolean := false;
   parts oid[];
   part pg_class;
   note @mirror@.table_note;
@@ -56,11 +59,12 @@ BEGIN
   ELSIF NOT wanted THEN
     IF published THEN
       RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, obstacle;
-    ELSIF obstacle ~ '^(out of reach|withheld)' THEN
+    ELSIF obstacle ~ '^(out of reach|withheld|in need)' THEN
       RAISE WARNING 'Tidewater does not mirror %: it is %', root::regclass, obstacle;
     END IF;
-    -- With a virtual column its updates would fail meanwhile.
-    patiently := patiently OR @mirror@.has_virtual_column(root);
+    -- In these cases the application's updates would fail meanwhile.
+    patiently := patiently OR @mirror@.has_virtual_column(root) OR @mirror@.identity_clash(root) IS NOT NULL
+      OR (published AND EXISTS (SELECT FROM @mirror@.leaves(root) leaf WHERE @mirror@.lacks_identity(leaf)));
     IF NOT @mirror@.unpublish(root, patiently) THEN
       PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint));
     END IF;
@@ -69,7 +73,7 @@ BEGIN
   IF NOT patiently AND cardinality(parts) > 1 THEN
     -- DDL has locked the partitions that it changed.
     parts := root || ARRAY(SELECT unnest(parts) INTERSECT SELECT relation FROM pg_locks
-      WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
+      WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
   END IF;
   FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind <> 'f' AND (wanted OR @mirror@.owns(oid)) LOOP
     note := @mirror@.note(part.oid);
@@ -88,7 +92,10 @@ BEGIN
     IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0 THEN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
     END IF;
+    unfit := unfit OR (wanted AND NOT published AND @mirror@.lacks_identity(part.oid));
   END LOOP;
+  -- Its identity could not be set in this transaction.
+  IF unfit THEN PERFORM @mirror@.unpublish(root, true); END IF;
   PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 

@@ -57,16 +57,36 @@ BEGIN
   END IF;
 END $$;
 
--- Returns false if the publication is locked.
-CREATE OR REPLACE FUNCTION @mirror@.unpublish (root oid, patiently boolean) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE part regclass;
+-- A table in a schema that is out of reach cannot be named. It leaves the publication when all others are named instead.
+CREATE OR REPLACE FUNCTION @mirror@.unpublish_unreachable () RETURNS void LANGUAGE plpgsql
+SET
+  lock_timeout = 0 AS $$
 BEGIN
-  FOR part IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
-    -- A table in a schema that is out of reach cannot even be named.
-    WHERE pubname = '@mirror@' AND prrelid = ANY (@mirror@.parts(root)) AND has_schema_privilege(relnamespace, 'USAGE')
+  -- The list may not be empty.
+  CREATE TABLE @mirror@.placeholder ();
+  EXECUTE 'ALTER PUBLICATION @mirror@ SET TABLE @mirror@.placeholder' || (
+    SELECT concat(string_agg(', ONLY ' || prrelid::regclass, '')) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+    WHERE pubname = '@mirror@' AND @mirror@.owns(prrelid));
+  DROP TABLE @mirror@.placeholder;
+END $$;
+
+-- Returns false if it is left to capture.
+CREATE OR REPLACE FUNCTION @mirror@.unpublish (root oid, patiently boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE part record;
+BEGIN
+  FOR part IN SELECT DISTINCT prrelid::regclass AS name, has_schema_privilege(relnamespace, 'USAGE') AS reachable
+    FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = '@mirror@' AND prrelid = ANY (@mirror@.parts(root)) ORDER BY reachable DESC
   LOOP
     IF NOT @mirror@.lock_publication(patiently) THEN RETURN false; END IF;
-    EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', part);
+    IF part.reachable THEN
+      EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', part.name);
+    -- That locks every table, and an old snapshot would miss some.
+    ELSIF patiently AND current_setting('transaction_isolation') = 'read committed' THEN
+      PERFORM @mirror@.unpublish_unreachable();
+    ELSE
+      RETURN false;
+    END IF;
   END LOOP;
   RETURN true;
 END $$;

@@ -68,7 +68,9 @@ $$;
 
 -- Why a table is not mirrored, or null if it is.
 CREATE OR REPLACE FUNCTION @mirror@.obstacle (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE t record;
+DECLARE
+  t record;
+  clash text;
 BEGIN
   SELECT nspname || '.' || relname AS name, relkind, relpersistence, relhassubclass INTO t
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -92,7 +94,10 @@ BEGIN
     PERFORM FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid WHERE inhparent = root AND child.relpersistence <> 't';
     IF FOUND THEN RETURN 'inherited from, so a query of it would miss the rows of its children'; END IF;
   END IF;
-  IF @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}' THEN
+  clash := @mirror@.identity_clash(root);
+  IF clash IS NOT NULL THEN
+    RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);
+  ELSIF @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}' THEN
     RETURN 'without a primary key and with a virtual generated column';
   ELSIF (SELECT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = '@mirror@') THEN
     RETURN NULL;

@@ -1,0 +1,235 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Readiness;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Updates, migrations and backups work as they do without a mirror. Where both cannot be had, the table leaves the mirror. */
+class ApplicationWinsTest extends OnEachVersion {
+    private static final String KEYED = """
+            CREATE TABLE # (id int PRIMARY KEY, v int NOT NULL); CREATE UNIQUE INDEX #_wide ON # (v, id);
+            ALTER TABLE # REPLICA IDENTITY USING INDEX #_wide; INSERT INTO # VALUES (1, 1)""";
+
+    private static final String INDEXED = """
+            CREATE TABLE # (id int NOT NULL UNIQUE, v int); ALTER TABLE # REPLICA IDENTITY USING INDEX #_id_key;
+            INSERT INTO # VALUES (1, 1)""";
+
+    @Test
+    void updatesGoOnOnceTheIdentitysIndexIsDropped() {
+        rig.sql(KEYED.replace("#", "a"), KEYED.replace("#", "b"));
+        rig.start();
+        rig.sql("DROP INDEX a_wide; UPDATE a SET v = 2", "DROP INDEX CONCURRENTLY b_wide", "UPDATE b SET id = 2");
+        rig.assertMirrored();
+    }
+
+    @Test
+    @KnownBug(
+            value = "Updates fail while DROP INDEX CONCURRENTLY of the replica identity's index waits",
+            failsWith = "does not have a replica identity")
+    void updatesGoOnWhileItIsDroppedConcurrently() throws SQLException {
+        rig.sql(KEYED.replace("#", "t"));
+        rig.start();
+        try (Connection reader = rig.connect()) {
+            reader.createStatement().execute("BEGIN; TABLE t");
+            var dropping = CompletableFuture.runAsync(
+                    () -> postgres.client("psql", "-X", "-c", "DROP INDEX CONCURRENTLY t_wide", rig.url()));
+            try {
+                Eventually.until(
+                        "the drop has begun",
+                        () -> !rig.query("SELECT 1 FROM pg_index WHERE NOT indisvalid")
+                                .isEmpty());
+                rig.sql("UPDATE t SET v = 2");
+            } finally {
+                reader.createStatement().execute("COMMIT");
+                dropping.join();
+            }
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTableLeavesTheMirrorRatherThanBreakAnotherPublication() {
+        rig.sql(INDEXED.replace("#", "listed"), INDEXED.replace("#", "computed"));
+        rig.start();
+        rig.sql(
+                "CREATE PUBLICATION partner FOR TABLE listed (id); UPDATE listed SET v = 2",
+                "CREATE PUBLICATION plain FOR TABLE computed",
+                "ALTER TABLE computed ADD twice int GENERATED ALWAYS AS (2 * v) STORED; UPDATE computed SET v = 2");
+        rig.awaitProblem("public.listed is in need of REPLICA IDENTITY FULL, under which its column list");
+        assertThat(rig.contents()).isEqualTo(version >= 18 ? Map.of() : Map.of("computed", List.of("1|2")));
+
+        rig.sql("ALTER TABLE listed ADD PRIMARY KEY (id); UPDATE listed SET v = 3");
+        assertThat(rig.contents()).containsEntry("listed", List.of("1|3"));
+    }
+
+    @Test
+    void aTableLeavesTheMirrorRatherThanStopItsSubscription(@TempDir Path folder) throws Exception {
+        try (var publisher = new MirrorRig(postgres, folder)) {
+            publisher.sql(
+                    INDEXED.replace("#", "t"),
+                    "CREATE PUBLICATION feed FOR TABLE t",
+                    "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+            rig.sql(INDEXED.replace("#", "t"));
+            rig.start();
+            rig.sql(
+                    "CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed WITH (create_slot = false, copy_data = false)"
+                            .formatted(publisher.url()));
+            try {
+                assertThatThrownBy(() -> Readiness.check(rig.config()))
+                        .hasMessageContainingAll("public.t", "the subscription that fills it would stop");
+                publisher.sql("UPDATE t SET v = 2");
+                Eventually.until(
+                        "the update arrives", () -> rig.query("SELECT v FROM t").equals(List.of("2")));
+                assertThat(rig.contents()).isEmpty();
+            } finally {
+                rig.sql("DROP SUBSCRIPTION feed");
+            }
+        }
+    }
+
+    @Test
+    void ddlOnAPartitionDoesNotWaitForItsSiblings() throws SQLException {
+        rig.sql("""
+                CREATE TABLE p (id int PRIMARY KEY, v int) PARTITION BY LIST (id);
+                CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2)""");
+        Roles.create(rig);
+        rig.sql("ALTER TABLE p OWNER TO owner; ALTER TABLE p1 OWNER TO owner; ALTER TABLE p2 OWNER TO owner");
+        Roles.install(rig, false);
+        rig.start();
+        try (Connection upkeep = rig.connect()) {
+            upkeep.createStatement().execute("BEGIN; TRUNCATE p1");
+            rig.sql(
+                    "SET lock_timeout = '5s'; ALTER TABLE p2 SET (fillfactor = 90); INSERT INTO p VALUES (2, 2)",
+                    "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE p2 SET (fillfactor = 80); COMMIT");
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aBackupRestoresOnceTheRoleIsNoSuperuser(@TempDir Path folder) throws Exception {
+        Roles.install(rig, false);
+        Roles.as(rig, "owner", "CREATE TABLE t AS SELECT 1 AS id");
+        String dump = folder.resolve("dump").toString();
+        postgres.client("pg_dump", "-Fc", "-f", dump, rig.url());
+        try (var copy = new MirrorRig(postgres, folder)) {
+            postgres.client("pg_restore", "--single-transaction", "-d", copy.url(), dump);
+            assertThat(copy.query("TABLE t")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aTableWhoseOwnerGaveUpWritingIsMirrored() {
+        Roles.create(rig);
+        Roles.as(rig, "owner", "CREATE TABLE ledger AS SELECT 1 AS id; REVOKE UPDATE, DELETE, TRUNCATE, TRIGGER ON ledger FROM owner");
+        List<String> privileges = rig.query("SELECT relacl FROM pg_class WHERE relname = 'ledger'");
+        Roles.install(rig, false);
+        rig.start();
+        Roles.as(
+                rig,
+                "owner",
+                "ALTER DEFAULT PRIVILEGES REVOKE UPDATE, DELETE, TRUNCATE, TRIGGER ON TABLES FROM owner",
+                "CREATE TABLE journal (id int); INSERT INTO journal VALUES (1); INSERT INTO ledger VALUES (2)");
+        rig.assertMirrored();
+        assertThat(rig.query("SELECT DISTINCT relacl::text FROM pg_class WHERE relname IN ('ledger', 'journal')"))
+                .isEqualTo(privileges);
+        Roles.as(rig, "owner", "REVOKE SELECT ON ledger FROM owner"); // Uninstalling must still get at it.
+    }
+
+    @Test
+    void aMigrationCanCreateATablesTriggersAgain() {
+        Roles.install(rig, true);
+        Roles.as(rig, "owner", "CREATE TABLE docs (id int); CREATE TABLE shadow (LIKE docs)");
+        rig.start();
+        Roles.as(rig, "owner", """
+                DO $$
+                DECLARE guard record;
+                BEGIN
+                  SELECT tgname, pg_get_triggerdef(oid) AS definition INTO guard FROM pg_trigger WHERE tgrelid = 'docs'::regclass;
+                  ALTER TABLE docs RENAME TO docs_old; ALTER TABLE shadow RENAME TO docs;
+                  EXECUTE guard.definition;
+                  EXECUTE format('DROP TRIGGER %I ON docs', guard.tgname);
+                  EXECUTE guard.definition;
+                END $$""", "INSERT INTO docs VALUES (1)");
+        rig.assertMirrored();
+        assertThat(rig.query("SELECT tgrelid::regclass, tgenabled FROM pg_trigger WHERE tgname ~ '_guard'"))
+                .containsExactly("docs_old|A", "docs|A");
+    }
+
+    @Test
+    void aTableWithDeferredChecksCanBeRenamedIntoTheMirror() {
+        rig.sql("CREATE TABLE docs (id int PRIMARY KEY); INSERT INTO docs VALUES (1)");
+        rig.set("source.tables", "docs,keyed,bag");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE new_keyed (id int PRIMARY KEY REFERENCES docs INITIALLY DEFERRED)",
+                "CREATE TABLE new_bag (id int REFERENCES docs INITIALLY DEFERRED)",
+                "INSERT INTO new_keyed VALUES (1); ALTER TABLE new_keyed RENAME TO keyed",
+                "INSERT INTO new_bag VALUES (1); ALTER TABLE new_bag RENAME TO bag; UPDATE bag SET id = 1");
+        rig.assertMirrored();
+        Eventually.until(
+                "all are guarded",
+                () -> rig.query("SELECT 1 FROM pg_trigger WHERE tgname ~ '_guard' AND tgenabled = 'A'")
+                                .size()
+                        == 3);
+    }
+
+    @Test
+    void aTableCanBeUnloggedForAStrangerAndBehindAComment() {
+        Roles.install(rig, true);
+        Roles.as(rig, "owner", """
+                CREATE TABLE a (id int); CREATE TABLE b (id int);
+                CREATE FUNCTION load() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN ALTER TABLE a SET UNLOGGED; END'""");
+        rig.start();
+        Roles.as(rig, "stranger", "SELECT load()");
+        Roles.as(rig, "owner", "ALTER TABLE /* nightly */ b -- load\n SET UNLOGGED");
+        assertThat(rig.contents()).isEmpty();
+    }
+
+    @Test
+    void ddlUnderAnOldSnapshotWorksOnATableThatAnotherHasAltered() throws SQLException {
+        rig.sql("CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)");
+        rig.start();
+        for (String change : List.of("a ADD y int", "b RENAME TO c")) {
+            try (Connection old = rig.connect()) {
+                old.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+                rig.sql("ALTER TABLE %s ADD x int".formatted(change.charAt(0)));
+                old.createStatement().execute("ALTER TABLE %s; COMMIT".formatted(change));
+            }
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTableThatLeavesTheRolesReachIsLetGoOrNamed() throws IOException {
+        Roles.install(rig, false);
+        Roles.as(rig, "owner", "CREATE TABLE moved (id int PRIMARY KEY); CREATE TABLE given (id int); CREATE TABLE stays (id int)");
+        rig.start();
+        rig.sql(
+                "CREATE SCHEMA archive; ALTER TABLE given OWNER TO stranger",
+                "ALTER TABLE moved SET SCHEMA archive; ALTER TABLE archive.moved DROP CONSTRAINT moved_pkey; UPDATE archive.moved SET id = 2",
+                "INSERT INTO stays VALUES (1)");
+        assertThat(rig.contents()).isEqualTo(Map.of("stays", List.of("1")));
+        rig.stopCapture();
+        List<String> said = new ArrayList<>();
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, said::add);
+        }
+        assertThat(said).anyMatch(it -> it.endsWith("ALTER TABLE public.given REPLICA IDENTITY DEFAULT;"));
+    }
+}
