@@ -53,6 +53,7 @@ class OtherRolesTest extends OnEachVersion {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aReaderWhoKnowsThePrefixChangesNothing(boolean superuser) {
+        rig.set("capture.heap", "64MB");
         Roles.install(rig, superuser);
         as("owner", "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
         rig.start();
@@ -65,6 +66,7 @@ class OtherRolesTest extends OnEachVersion {
                 "reader",
                 send.formatted("''", dropped),
                 send.formatted("xid(pg_current_xact_id())", dropped),
+                send.formatted("''", "repeat('x', 20000000)"),
                 send.formatted("'x'", "'hello'::text"),
                 send.formatted("xid(pg_current_xact_id())", dropped) + padding,
                 send.formatted("'3'", dropped) + send.formatted("''", "'hello'::text") + padding);

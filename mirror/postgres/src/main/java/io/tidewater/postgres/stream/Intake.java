@@ -46,10 +46,13 @@ final class Intake {
         // In a block of an open transaction, the type is followed by the subtransaction.
         int body = offset + 1 + (queue.isInBlock() ? Integer.BYTES : 0);
         int prefix = body + 1 + Long.BYTES;
-        if (type == 'M' && !Arrays.equals(head, prefix, prefix + ownPrefix.length, ownPrefix, 0, ownPrefix.length)) {
+        boolean isForeign =
+                type == 'M' && !Arrays.equals(head, prefix, prefix + ownPrefix.length, ownPrefix, 0, ownPrefix.length);
+        if (isForeign || (type == 'M' && length > maxBytes)) {
             in.skipRest(progress);
-            // With an empty prefix and no content.
-            return Arrays.copyOf(Arrays.copyOf(head, prefix), prefix + 1 + Integer.BYTES);
+            // With no content. Only its receipt can tell whether one with our prefix matters.
+            int kept = prefix + (isForeign ? 0 : ownPrefix.length);
+            return Arrays.copyOf(Arrays.copyOf(head, kept), kept + 1 + Integer.BYTES);
         }
         if (length <= maxBytes) {
             return in.read(Arrays.copyOf(head, length), head.length);

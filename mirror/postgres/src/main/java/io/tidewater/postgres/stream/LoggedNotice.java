@@ -3,6 +3,7 @@ package io.tidewater.postgres.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Json;
+import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.tables.Notice;
 import java.util.Arrays;
@@ -39,6 +40,9 @@ final class LoggedNotice {
     }
 
     Notice notice() {
+        if (content.length == 0) { // The intake left it on the socket.
+            throw new UserError("The log holds a definition that is too large for capture.heap. Raise that setting.");
+        }
         return Json.parse(content, Notice.class);
     }
 

@@ -29,6 +29,9 @@ final class StreamedTransaction implements AutoCloseable {
     /** Of a notice's subtransaction. Each id up to it costs a bit. */
     private static final int MAX_DISTANCE = 1 << 27;
 
+    /** Later notices wait on disk, with all that follows them. */
+    private static final int MAX_NOTICE_BYTES = 4 << 20;
+
     /** The state just before the first message of an id that is higher than all before it. */
     private record Mark(int highest, long events, long ddl, int steps, long savepoint, long spooled) {}
 
@@ -44,6 +47,7 @@ final class StreamedTransaction implements AutoCloseable {
     private int lastLastingMark;
     private int highest;
     private long events;
+    private long noticeBytes;
 
     /** The truncations and notices among the events. */
     private long ddl;
@@ -88,7 +92,8 @@ final class StreamedTransaction implements AutoCloseable {
         try {
             int writer = logged.writer().orElseThrow();
             checkState(Integer.compareUnsigned(writer - id, MAX_DISTANCE) < 0);
-            pass(writer, bytes, offset, () -> expectedTables.add(new ExpectedTables.Noticed(logged, logged.notice())));
+            noticeBytes += bytes.length;
+            pass(writer, bytes, offset, () -> noticeBytes < MAX_NOTICE_BYTES && expectedTables.add(new ExpectedTables.Noticed(logged, logged.notice())));
         } catch (RuntimeException _) {
             giveUp("it holds a notice that the present functions cannot have written");
         }
