@@ -75,7 +75,7 @@ class ApplicationWinsTest extends OnEachVersion {
         assertThat(rig.contents()).isEqualTo(version >= 18 ? Map.of() : Map.of("computed", List.of("1|2")));
 
         rig.sql("ALTER TABLE listed ADD PRIMARY KEY (id); UPDATE listed SET v = 3");
-        assertThat(rig.contents()).containsEntry("listed", List.of("1|3"));
+        Eventually.until("it is back", () -> List.of("1|3").equals(rig.contents().get("listed")));
     }
 
     @Test
@@ -195,8 +195,10 @@ class ApplicationWinsTest extends OnEachVersion {
         Roles.as(rig, "owner", """
                 CREATE TABLE a (id int); CREATE TABLE b (id int);
                 CREATE FUNCTION load() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN ALTER TABLE a SET UNLOGGED; END'""");
+        rig.sql("CREATE SCHEMA AUTHORIZATION owner");
         rig.start();
         Roles.as(rig, "stranger", "SELECT load()");
+        Roles.as(rig, "owner", "CREATE TABLE owner.c (id int); ALTER TABLE c SET UNLOGGED");
         Roles.as(rig, "owner", "ALTER TABLE /* nightly */ b -- load\n SET UNLOGGED");
         assertThat(rig.contents()).isEmpty();
     }

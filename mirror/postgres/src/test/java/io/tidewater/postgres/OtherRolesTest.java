@@ -94,12 +94,12 @@ class OtherRolesTest extends OnEachVersion {
     @Test
     void aStatementOnOnesOwnTableTakesNoOtherOutOfThePublication() {
         Roles.install(rig, true);
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE SCHEMA AUTHORIZATION owner");
+        rig.sql("CREATE SCHEMA closed; CREATE TABLE closed.t (id int PRIMARY KEY)");
         rig.start();
         int id = MirrorRig.table(rig.settled(), "t").id();
-        as("owner", "CREATE TEMP TABLE mine (); DO $$ BEGIN ALTER TABLE mine /* ALTER TABLE t SET UNLOGGED */ ADD n int; END $$");
-        // The definer's search path has another "$user" than the caller's.
-        assertThatThrownBy(() -> as("owner", "CREATE TABLE owner.t (); DO $$ BEGIN ALTER TABLE t SET UNLOGGED; END $$"))
+        as("owner", "CREATE TEMP TABLE mine (); DO $$ BEGIN ALTER TABLE mine /* ALTER TABLE closed.t SET UNLOGGED */ ADD n int; END $$");
+        // Only for the definer does this path lead to the closed schema.
+        assertThatThrownBy(() -> as("owner", "SET search_path = closed, public; CREATE UNLOGGED TABLE t (); DO $$ BEGIN ALTER TABLE t SET UNLOGGED; END $$"))
                 .hasMessageContaining("Name the table with its schema");
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }

@@ -43,7 +43,7 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.before_ddl (tag text, statement text, nested boolean, path name[]) RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION @mirror@.before_ddl (tag text, statement text, nested boolean, path name[], path_setting text) RETURNS void LANGUAGE plpgsql
 SET
   search_path = pg_catalog,
   pg_temp AS $$
@@ -59,6 +59,10 @@ BEGIN
     -- Restoring part of a dump adds a table that was published when it was created.
     PERFORM @mirror@.stand_aside(t, false) FROM @mirror@.tables_between(statement, 'alter publication @mirror@ add table (?:only )?', '', path) t;
   ELSIF statement ~* 'unlogged|expression|concurrently' THEN
+    -- The path was worked out for the definer.
+    IF starts_with(path_setting, '"$user"') THEN
+      path := coalesce(nullif(current_setting('role'), 'none'), session_user)::name || path;
+    END IF;
     -- What looks like a comment may be inside a string, so the text is searched both without those and with them.
     statement := regexp_replace(statement, E'/[*](?:[^*]|[*]+[^*/])*[*]+/|--[^\n]*', ' ', 'g') || ';' || statement;
     -- The second line of a stack quotes the statement that is running.

@@ -210,7 +210,7 @@ BEGIN
   nested := pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.>) 0;
   statement := CASE WHEN nested THEN stack ELSE pg_catalog.current_query() END;
   IF starting THEN
-    PERFORM @mirror@.before_ddl(TG_TAG, statement, nested, pg_catalog.current_schemas(true));
+    PERFORM @mirror@.before_ddl(TG_TAG, statement, nested, pg_catalog.current_schemas(true), pg_catalog.current_setting('search_path'));
   ELSE
     PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);
   END IF;
