@@ -133,7 +133,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             var restartPoints = new RestartPoints(link);
             Map<Long, String> outOfReach = Map.of();
             for (long tick = 0; ; tick++) {
-                if (!Installation.isIntact(link)) {
+                if (!Installation.isIntact(link) || !Exclusions.lastChoice(link).equals(choice)) {
                     throw new ResumeRequest("what was installed in the database has changed");
                 }
                 facts.announceChanges(link);

@@ -118,7 +118,9 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql("CREATE TABLE unrelated (id int); CREATE TABLE users (id int, ssn int)");
         rig.start();
         rig.stopCapture();
+        assertThat(awaitsRestart()).isFalse();
         rig.set("source.exclude_columns", "ssn");
+        assertThat(awaitsRestart()).isTrue();
         try (Connection other = rig.connect()) {
             other.createStatement().execute("BEGIN; " + open);
             rig.startCapture();
@@ -133,6 +135,13 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql("CREATE TABLE IF NOT EXISTS later (id int, ssn int); INSERT INTO users VALUES (1, 2); INSERT INTO later VALUES (1, 2)");
 
         assertThat(rig.contents()).isEqualTo(Map.of("unrelated", List.of(), "users", ID, "later", ID));
+        assertThat(awaitsRestart()).isFalse();
+    }
+
+    private boolean awaitsRestart() {
+        try (Link link = Database.of(rig.config()).connect()) {
+            return Exclusions.awaitRestart(link, rig.config());
+        }
     }
 
     private Map<String, List<String>> contentsOnceServing() {

@@ -46,12 +46,14 @@ public final class Exclusions {
                 link.one("SELECT @mirror@.settings() ->> 'chosen_in'", row -> Optional.ofNullable(row.getString(1))));
     }
 
-    /** Whether the database last got other settings than these, so that capture has yet to start with them. */
+    /** Whether the database's settings may let in what these leave out, so that capture has yet to start with these. */
     public static boolean awaitRestart(Link link, ClusterConfig config) {
-        return Installation.has(link, "settings")
-                && link.test(
-                        "SELECT coalesce(@mirror@.settings() -> 'choice', '{}') <> ?::jsonb",
-                        Json.text(choice(config)));
+        return Installation.has(link, "settings") && !link.test("""
+                SELECT bool_and(CASE jsonb_typeof(value)
+                  WHEN 'object' THEN jsonb_exists_all(@mirror@.settings() -> key, ARRAY(SELECT jsonb_object_keys(value)))
+                  ELSE @mirror@.settings() -> key = value END)
+                FROM jsonb_each(?::jsonb) WHERE key ~ '_(tables|columns)$' AND key <> 'exclude_tables'
+                """, Json.text(InstalledSettings.of(config)));
     }
 
     /**

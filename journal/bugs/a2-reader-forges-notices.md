@@ -1,0 +1,22 @@
+# A2: a reader of all data could forge notices
+
+**How it showed.** A member of `pg_read_all_data` read the prefix and wrote a logical message with it. One dropped a table from the mirror, and one that did not parse stopped capture for good. An owner who knew the
+prefix could also work out the mark that makes the event triggers skip DDL.
+
+**Cause.** The proof was a secret, and that role reads every relation, catalogs included.
+
+**Fix.** The proof is now a row that nobody else can write. `emit` records each notice's place in the log in the unlogged table `receipts`, and capture looks for it before it parses the notice. Tidewater's own DDL is marked by an uncommitted row
+in `scratch`. A notice in a transaction that is still open only prepares for the commit; if it is odd in any way, the transaction is read again. One too large to hold is left on the socket.
+
+| way | verdict |
+|---|---|
+| The secret in a table with row security | Only reasoned. `pg_dump` fails on it for every role without `BYPASSRLS`. |
+| Notices or receipts as rows of a logged table | Only reasoned. A `FOR ALL TABLES` publication passes them on, which stops its subscribers. |
+| Receipts as large objects | Only reasoned. They appear in dumps, and `vacuumlo` would delete them, so that real DDL was ignored. |
+
+**Tests.** `OtherRolesTest.aReaderWhoKnowsThePrefixChangesNothing` and `anOwnerWhoKnowsThePrefixHidesNoDdl` failed before, on 15 and 18. The oversized message was added to the first afterwards.
+
+**Costs.** One more connection, and one query for each transaction that has a notice. The stream waits until such a commit is visible, so also while it waits for a synchronous standby.
+
+**Open.** A crash or failover empties an unlogged table. Capture then takes the prefix alone as proof for the transactions before its return, since ignoring them would lose real DDL. So a forgery that is
+in the unread log at that time counts. The same holds once, at the upgrade. `ForgeryAcrossACrashTest` shows it.

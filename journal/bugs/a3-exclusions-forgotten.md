@@ -1,0 +1,15 @@
+# A3: excluded values were published
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A renamed column appeared once its table's guard or comment was gone. | The comment was the only record. | Before `DROP TRIGGER`, `CREATE TRIGGER` and `COMMENT` the notes in question are saved, and what was lost is put back in the same statement. The schema keeps a second record. | `aRenamedColumnOutlastsItsGuard` |
+| Renamed and withheld columns appeared after `uninstall` and `install`. `status` listed only 20, and did not say so. | The record was only in the database. | Capture keeps it among the mirror's attributes, and gives it back at each resume, before any table is described. Lists say how many more there are. | `allOutlastsUninstalling` |
+| The first of two `--set` for one key was dropped. | They went into a map. | A repeated key is refused. | `SetOptionTest` |
+| Values that were written after `up` had returned were published. | Capture served before it had described the tables anew, and a running one kept its settings. A table that an open transaction had created kept its old description too. | After a change of these settings, capture waits for open DDL, describes every table, and only then serves. `up` restarts a capture node that lacks an exclusion, or fails. | `captureServesOnlyOnceANewExclusionIsInForce` |
+
+The tests are in `LastingExclusionsTest`, and each failed before, on 15 and 18. The record is given back to the database, and not used as a filter in capture, because the key and the replica identity depend on it.
+
+**Costs.** With exclusions, capture reads every table's note up to once a second, for at most a twentieth of its time. After a change of the settings, a locked table holds `up` back.
+
+**Limits.** Capture records what it has seen. A copy that is both made and renamed while capture is stopped, and then followed by `uninstall`, is a copy under another name. In another database, as after a dump or `pg_upgrade`, tables and columns are
+found by the names that they last had.

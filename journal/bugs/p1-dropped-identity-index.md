@@ -1,0 +1,12 @@
+# P1: updates failed after the identity's index was dropped
+
+**How it showed.** After `DROP INDEX` of a table's replica identity, every update and delete of it got `55000`.
+
+**Cause.** `touched_by_drop` ignored indexes, so the table stayed published without an identity.
+
+**Fix.** When an index is dropped, each published table that the transaction has locked is checked, and prepared again if its identity no longer suffices.
+
+**Test.** `ApplicationWinsTest.updatesGoOnOnceTheIdentitysIndexIsDropped` failed before, on 15 and 18.
+
+**Open.** `DROP INDEX CONCURRENTLY` takes the identity away in its first commit, and fires the event trigger only at its end. Updates fail in between, which lasts as long as it waits for older transactions. Nothing can be written before it, since it must be its transaction's
+first action, and its lock keeps capture out. `updatesGoOnWhileItIsDroppedConcurrently` shows that. Replacing every such identity beforehand would close it, but changes what other publications send.

@@ -1,0 +1,11 @@
+# P4: a backup did not restore once `SUPERUSER` was taken back
+
+**How it showed.** `pg_restore` failed at `ALTER EVENT TRIGGER … OWNER TO`.
+
+**Cause.** The event triggers belonged to the mirror's role, and PostgreSQL gives them only to a superuser.
+
+**Fix.** A superuser's installation gives them to the bootstrap superuser, who cannot be demoted in PostgreSQL 16 and later. The role still owns their function, so it can upgrade and uninstall.
+
+**Test.** `ApplicationWinsTest.aBackupRestoresOnceTheRoleIsNoSuperuser` failed before, on 15 and 18.
+
+**Limit.** A role that was demoted before the upgrade cannot give them away. It needs `SUPERUSER` for one `postgres install`.

@@ -1,0 +1,9 @@
+# S15: a table without `UPDATE` stopped capture
+
+**How it showed.** With a role that is no superuser, preparing a table whose owner had given up `UPDATE`, `DELETE` and `TRUNCATE` failed with `42501`, again and again.
+
+**Cause.** `LOCK TABLE` and `CREATE TRIGGER` need privileges even of an owner. So does the lock on a table that is let go after its owner gave up `SELECT`.
+
+**Fix.** `run_with` grants the missing privilege to the mirror's role, runs the one statement, and revokes it, all in one transaction. No other session ever sees the grant.
+
+**Test.** `ApplicationWinsTest.aTableWhoseOwnerGaveUpWritingIsMirrored` failed before, on 15 and 18. It checks that the privileges end as they were.

@@ -1,0 +1,12 @@
+# W11: `uninstall` dropped the application's objects
+
+**How it showed.** A view and a column default that called `current_position()` were gone after `postgres uninstall`, without a word.
+
+**Cause.** `DROP SCHEMA … CASCADE`.
+
+**Fix.** `uninstall` looks in `pg_depend` for outside objects that use the schema's functions, relations or types. If there are any it names them and changes nothing; capture keeps running. It looks again in the transaction that drops the schema.
+Temporary objects do not count.
+
+**Test.** `InstallationTest.uninstallingDropsNothingOfTheApplications` failed before, on 15 and 18.
+
+**Cost.** Such objects must be changed before an uninstall. In an emergency, dropping the slot still frees writes at once.

@@ -1,0 +1,71 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.postgres.database.Database;
+import io.tidewater.testkit.KnownBug;
+import io.tidewater.testkit.TestPostgres;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A crash empties the table of receipts. */
+class ForgeryAcrossACrashTest {
+    @AutoClose
+    static final TestPostgres POSTGRES = TestPostgres.start(18);
+
+    @AutoClose
+    MirrorRig rig;
+
+    private int id;
+
+    @BeforeEach
+    void mirrorATableAndStop(@TempDir Path folder) throws Exception {
+        rig = new MirrorRig(POSTGRES, folder);
+        Roles.create(rig);
+        rig.sql("CREATE TABLE t AS SELECT 1 AS id");
+        rig.start();
+        id = MirrorRig.table(rig.settled(), "t").id();
+        rig.stopCapture();
+    }
+
+    @Test
+    void ddlFromBeforeItStillCountsAndALaterForgeryDoesNot() throws Exception {
+        rig.sql("ALTER TABLE t ADD n int DEFAULT 2");
+        crashAndResume();
+        rig.assertMirrored();
+        forge();
+        assertIsKept();
+    }
+
+    @Test
+    @KnownBug(value = "A forged notice that is unread at a crash of PostgreSQL counts", failsWith = "the table's id")
+    void aForgeryFromBeforeItDoesNotCount() throws Exception {
+        forge();
+        crashAndResume();
+        assertIsKept();
+    }
+
+    private void forge() {
+        Roles.as(
+                rig,
+                "reader",
+                "SELECT pg_logical_emit_message(true, prefix, json_build_object('kind', 'rewritten', 'oid', 't'::regclass::bigint)::text) FROM %s.secret"
+                        .formatted(Database.of(rig.config()).name()));
+    }
+
+    private void crashAndResume() throws Exception {
+        POSTGRES.crash();
+        POSTGRES.start();
+        rig.reconnect();
+        rig.startCapture();
+    }
+
+    private void assertIsKept() {
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
+                .as("the table's id")
+                .isEqualTo(id);
+    }
+}
