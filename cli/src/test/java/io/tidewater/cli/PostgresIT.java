@@ -148,7 +148,7 @@ class PostgresIT {
         String publication = TestCluster.rows(source, "SELECT quote_ident(pubname) FROM pg_publication")
                 .getFirst();
         TestCluster.update(source, """
-                DO $$ BEGIN PERFORM set_config('%1$s.own_ddl', %1$s.own_ddl_mark(), true); END $$;
+                DO $$ BEGIN PERFORM %1$s.begin_own_ddl(); END $$;
                 ALTER PUBLICATION %1$s SET (publish = 'insert');
                 UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid = 7;
                 ALTER PUBLICATION %1$s SET (publish = 'insert, update, delete, truncate')""".formatted(publication));

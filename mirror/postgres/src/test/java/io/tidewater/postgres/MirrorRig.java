@@ -257,7 +257,7 @@ final class MirrorRig implements AutoCloseable {
 
     /** Runs DDL that the event triggers take for their own, and so keep from the log. */
     void unannounced(String ddl) {
-        sql("SELECT set_config('%s.own_ddl', %1$s.own_ddl_mark(), true); %s"
+        sql("SELECT %s.begin_own_ddl(); %s; SELECT %1$s.end_own_ddl(current_setting('%1$s.own_ddl')::tid)"
                 .formatted(Database.of(config).name(), ddl));
     }
 

@@ -100,7 +100,7 @@ class OtherRolesTest extends OnEachVersion {
         as("owner", "CREATE TEMP TABLE mine (); DO $$ BEGIN ALTER TABLE mine /* ALTER TABLE closed.t SET UNLOGGED */ ADD n int; END $$");
         // Only for the definer does this path lead to the closed schema.
         assertThatThrownBy(() -> as("owner", "SET search_path = closed, public; CREATE UNLOGGED TABLE t (); DO $$ BEGIN ALTER TABLE t SET UNLOGGED; END $$"))
-                .hasMessageContaining("Name the table with its schema");
+                .hasMessageContaining("took this statement to alter closed.t");
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
 

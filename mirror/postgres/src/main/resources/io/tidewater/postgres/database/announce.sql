@@ -1,7 +1,9 @@
 -- Puts descriptions in the log.
 -- Whether another transaction has created or altered a table since this one took its snapshot.
 CREATE OR REPLACE FUNCTION @mirror@.changed_since_snapshot (root oid) RETURNS boolean LANGUAGE sql AS $$
-  WITH parts(id) AS (SELECT root UNION SELECT relid::oid FROM pg_partition_tree(root)),
+  -- A partition that is newer than the snapshot shows only among the locks. If it is not there, capture will miss it in the description.
+  WITH parts(id) AS (SELECT unnest(@mirror@.parts(root)) UNION SELECT relation FROM pg_locks WHERE CASE
+    WHEN locktype = 'relation' AND pid = pg_backend_pid() THEN pg_partition_root(relation) = root END),
   -- Not joins: this transaction may see a row twice, and a join on a unique key stops at the first.
   classes AS (SELECT xmax, relnamespace FROM pg_class WHERE oid = ANY (ARRAY(SELECT id FROM parts))),
   replacers(id) AS (
@@ -69,7 +71,7 @@ BEGIN RETURN QUERY
       JOIN pg_class parent ON parent.oid = i.inhparent AND parent.relkind = 'r')
   SELECT oid FROM (SELECT DISTINCT unnest(ARRAY[oid, coalesce(pg_partition_root(oid), oid)]) AS oid FROM affected
   -- The last test is null only if the relation is gone. It may also be newer than this transaction's snapshot.
-  WHERE coalesce((SELECT relkind IN ('r', 'p', 'f') AND relpersistence <> 't' FROM pg_class c WHERE c.oid = affected.oid),
+  WHERE coalesce((SELECT bool_or(relkind IN ('r', 'p', 'f') AND relpersistence <> 't') FROM pg_class c WHERE c.oid = affected.oid),
     pg_table_is_visible(oid) IS NOT NULL)) tables
   -- The command's own table comes first, so that the mirror still knows where a partition's rows are as it comes or goes.
   ORDER BY oid <> coalesce(pg_partition_root(relations[1]), relations[1]);
