@@ -50,6 +50,19 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
+    void aColumnStaysOutWhenItsTableBecomesAPartition() {
+        rig.sql(
+                "CREATE TABLE everyone (id int PRIMARY KEY, pin int) PARTITION BY LIST (id)",
+                "CREATE TABLE staff (LIKE everyone INCLUDING ALL); INSERT INTO staff VALUES (1, 1234)");
+        rig.set("source.exclude_columns", "staff.pin");
+        rig.start();
+        rig.sql("CREATE TABLE two PARTITION OF everyone FOR VALUES IN (2); INSERT INTO two VALUES (2, 0)");
+        assertThat(rig.contents()).containsEntry("everyone", List.of("2|0"));
+        rig.sql("ALTER TABLE everyone ATTACH PARTITION staff DEFAULT; UPDATE staff SET pin = 4321");
+        assertThat(rig.contents()).isEqualTo(Map.of("everyone", List.of("1", "2")));
+    }
+
+    @Test
     void allOutlastsUninstalling() throws IOException {
         rig.sql(
                 "CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE keys AS SELECT 'hidden' AS key",

@@ -77,7 +77,7 @@ CREATE OR REPLACE FUNCTION @mirror@.warn_of_withheld (root regclass, known @mirr
 DECLARE column_name name;
 BEGIN
   FOR column_name IN SELECT (hidden).name FROM @mirror@.hidden_columns(root)
-    WHERE NOT named AND NOT allowed AND (hidden).number > coalesce(known.last_column, 0)
+    WHERE NOT named AND NOT allowed AND NOT EXISTS (SELECT FROM unnest(known.hidden) h WHERE h.number = (hidden).number)
   LOOP
     RAISE WARNING 'Tidewater withholds %.%: it may hold the values of an excluded column', root, column_name
       USING HINT = 'To mirror it, add it to source.allow_columns.';

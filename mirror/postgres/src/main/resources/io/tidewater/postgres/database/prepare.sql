@@ -43,6 +43,7 @@ DECLARE
   unfit boolean := false;
   parts oid[];
   part pg_class;
+  known @mirror@.table_note;
   note @mirror@.table_note;
 BEGIN
   IF patiently THEN
@@ -75,12 +76,16 @@ BEGIN
     parts := root || ARRAY(SELECT unnest(parts) INTERSECT SELECT relation FROM pg_locks
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
   END IF;
-  FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind <> 'f' AND (wanted OR @mirror@.owns(oid)) LOOP
+  FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind <> 'f' AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
     note := @mirror@.note(part.oid);
-    IF wanted AND part.oid = root THEN
-      PERFORM @mirror@.warn_of_withheld(root, note);
-    END IF;
+    known := note;
     note.hidden := (SELECT array_agg(hidden) FROM @mirror@.hidden_columns(part.oid));
+    IF part.oid = root AND cardinality(parts) > 1 THEN
+      -- A table that has become a partition brings the values of its excluded columns along.
+      note.hidden := note.hidden || (SELECT array_agg(DISTINCT (attnum, attname, (hidden).patterns)::@mirror@.hidden_column)
+        FROM unnest(parts[2:]) other, @mirror@.hidden_columns(other) JOIN pg_attribute ON attrelid = root AND attname = (hidden).name
+        WHERE named AND attnum NOT IN (SELECT number FROM unnest(note.hidden)));
+    END IF;
     note.last_column := CASE WHEN @mirror@.settings() -> 'excluded_columns' <> '{}' AND (wanted OR cardinality(note.hidden) > 0)
       THEN part.relnatts END;
     -- What is remembered needs no trigger.
@@ -91,6 +96,9 @@ BEGIN
     END IF;
     IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0 THEN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
+    END IF;
+    IF wanted AND part.oid = root THEN
+      PERFORM @mirror@.warn_of_withheld(root, known);
     END IF;
     unfit := unfit OR (wanted AND NOT published AND @mirror@.lacks_identity(part.oid));
   END LOOP;
