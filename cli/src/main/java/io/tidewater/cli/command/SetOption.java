@@ -22,7 +22,8 @@ final class SetOption {
             }
             String key = assignment.substring(0, equals);
             if (values.put(key, assignment.substring(equals + 1)) != null) {
-                throw new UserError("--set gives %s twice. Give it once; a list has commas between its items.".formatted(key));
+                throw new UserError(
+                        "--set gives %s twice. Give it once; a list has commas between its items.".formatted(key));
             }
         }
         return values;

@@ -106,7 +106,10 @@ public final class ConfigFile {
         // A temporary file is created with no access for others.
         DurableFiles.createDirectories(folder);
         return Files.write(
-                Files.createTempFile(folder, "cluster", ".draft"), lines, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+                Files.createTempFile(folder, "cluster", ".draft"),
+                lines,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.SYNC);
     }
 
     private static Map<String, String> entries(Path file) {

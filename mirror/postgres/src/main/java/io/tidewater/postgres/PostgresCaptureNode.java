@@ -148,7 +148,8 @@ public final class PostgresCaptureNode implements Node {
             }
             progress.health().ifPresent(health -> problems.addAll(warnings(health, backlog(health))));
         });
-        return new NodeReport(captured.serving() && source.isComplete() && source.followsChoice(), captured.leader(), problems);
+        return new NodeReport(
+                captured.serving() && source.isComplete() && source.followsChoice(), captured.leader(), problems);
     }
 
     private List<String> warnings(Housekeeper.Health health, long backlog) {

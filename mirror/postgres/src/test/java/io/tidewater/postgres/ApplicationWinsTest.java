@@ -75,7 +75,8 @@ class ApplicationWinsTest extends OnEachVersion {
         assertThat(rig.contents()).isEqualTo(version >= 18 ? Map.of() : Map.of("computed", List.of("1|2")));
 
         rig.sql("ALTER TABLE listed ADD PRIMARY KEY (id); UPDATE listed SET v = 3");
-        Eventually.until("it is back", () -> List.of("1|3").equals(rig.contents().get("listed")));
+        Eventually.until(
+                "it is back", () -> List.of("1|3").equals(rig.contents().get("listed")));
     }
 
     @Test
@@ -136,7 +137,10 @@ class ApplicationWinsTest extends OnEachVersion {
     @Test
     void aTableWhoseOwnerGaveUpWritingIsMirrored() {
         Roles.create(rig);
-        Roles.as(rig, "owner", "CREATE TABLE ledger AS SELECT 1 AS id; REVOKE UPDATE, DELETE, TRUNCATE, TRIGGER ON ledger FROM owner");
+        Roles.as(
+                rig,
+                "owner",
+                "CREATE TABLE ledger AS SELECT 1 AS id; REVOKE UPDATE, DELETE, TRUNCATE, TRIGGER ON ledger FROM owner");
         List<String> privileges = rig.query("SELECT relacl FROM pg_class WHERE relname = 'ledger'");
         Roles.install(rig, false);
         rig.start();
@@ -220,7 +224,10 @@ class ApplicationWinsTest extends OnEachVersion {
     @Test
     void aTableThatLeavesTheRolesReachIsLetGoOrNamed() throws IOException {
         Roles.install(rig, false);
-        Roles.as(rig, "owner", "CREATE TABLE moved (id int PRIMARY KEY); CREATE TABLE given (id int); CREATE TABLE stays (id int)");
+        Roles.as(
+                rig,
+                "owner",
+                "CREATE TABLE moved (id int PRIMARY KEY); CREATE TABLE given (id int); CREATE TABLE stays (id int)");
         rig.start();
         rig.sql(
                 "CREATE SCHEMA archive; ALTER TABLE given OWNER TO stranger",

@@ -145,7 +145,8 @@ class LastingExclusionsTest extends OnEachVersion {
             other.createStatement().execute("COMMIT");
         }
         Eventually.until("capture serves", () -> rig.report().serving());
-        rig.sql("CREATE TABLE IF NOT EXISTS later (id int, ssn int); INSERT INTO users VALUES (1, 2); INSERT INTO later VALUES (1, 2)");
+        rig.sql(
+                "CREATE TABLE IF NOT EXISTS later (id int, ssn int); INSERT INTO users VALUES (1, 2); INSERT INTO later VALUES (1, 2)");
 
         assertThat(rig.contents()).isEqualTo(Map.of("unrelated", List.of(), "users", ID, "later", ID));
         assertThat(awaitsRestart()).isFalse();

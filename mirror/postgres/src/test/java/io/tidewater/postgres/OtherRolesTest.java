@@ -97,9 +97,14 @@ class OtherRolesTest extends OnEachVersion {
         rig.sql("CREATE SCHEMA closed; CREATE TABLE closed.t (id int PRIMARY KEY)");
         rig.start();
         int id = MirrorRig.table(rig.settled(), "t").id();
-        as("owner", "CREATE TEMP TABLE mine (); DO $$ BEGIN ALTER TABLE mine /* ALTER TABLE closed.t SET UNLOGGED */ ADD n int; END $$");
+        as(
+                "owner",
+                "CREATE TEMP TABLE mine (); DO $$ BEGIN ALTER TABLE mine /* ALTER TABLE closed.t SET UNLOGGED */ ADD n int; END $$");
         // Only for the definer does this path lead to the closed schema.
-        assertThatThrownBy(() -> as("owner", "SET search_path = closed, public; CREATE UNLOGGED TABLE t (); DO $$ BEGIN ALTER TABLE t SET UNLOGGED; END $$"))
+        assertThatThrownBy(
+                        () -> as(
+                                "owner",
+                                "SET search_path = closed, public; CREATE UNLOGGED TABLE t (); DO $$ BEGIN ALTER TABLE t SET UNLOGGED; END $$"))
                 .hasMessageContaining("took this statement to alter closed.t");
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
@@ -129,8 +134,9 @@ class OtherRolesTest extends OnEachVersion {
         Roles.install(rig, false);
         try (Connection stranger = rig.connect()) {
             stranger.createStatement()
-                    .execute(named(
-                            "SET ROLE stranger; SELECT pg_advisory_lock(hashtextextended('#', n)) FROM generate_series(1, 3) n"));
+                    .execute(
+                            named(
+                                    "SET ROLE stranger; SELECT pg_advisory_lock(hashtextextended('#', n)) FROM generate_series(1, 3) n"));
             as("owner", "SET lock_timeout = '20s'; CREATE TABLE t AS SELECT 1 AS id; CREATE VIEW v AS TABLE t");
             rig.start();
             assertThat(SourceView.all(rig.assertMirrored().database())).hasSize(1);
@@ -176,7 +182,8 @@ class OtherRolesTest extends OnEachVersion {
         rig.start();
         as("owner", "DO $$ BEGIN EXECUTE format('CREATE VIEW v AS SELECT %L AS x', repeat('x', 21000000)); END $$");
         Snapshot mirror = rig.assertMirrored();
-        assertThat(SourceView.all(mirror.database())).allMatch(view -> view.definition().isEmpty());
+        assertThat(SourceView.all(mirror.database()))
+                .allMatch(view -> view.definition().isEmpty());
     }
 
     private void assertNothingRanAsAnother() {

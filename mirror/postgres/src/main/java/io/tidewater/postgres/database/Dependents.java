@@ -25,5 +25,4 @@ public final class Dependents {
                     + "%n  - %s%nChange or drop them, and uninstall again.".formatted(String.join("\n  - ", names)));
         }
     }
-
 }

@@ -67,8 +67,8 @@ public final class Exclusions {
         if (record.isEmpty()) { // Version 0.3.0 kept only each table's excluded columns.
             List<String> patterns = Patterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS));
             for (MirroredTable table : catalog.tables()) {
- memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
- }
+                memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
+            }
         }
         record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
         link.update("SELECT @mirror@.recall(?::jsonb, ?)", Json.text(memory), sameDatabase);

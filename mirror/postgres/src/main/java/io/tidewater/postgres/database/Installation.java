@@ -284,15 +284,17 @@ public final class Installation {
             return found;
         }
         // Once no table is wanted, preparing one undoes all that was done to it.
-        inTransaction(link, () -> installFunctions(link, () -> {
-            InstalledSettings.NOTHING.record(link);
-            link.update("SELECT @mirror@.fit_privileges()");
-        }));
+        inTransaction(
+                link,
+                () -> installFunctions(link, () -> {
+                    InstalledSettings.NOTHING.record(link);
+                    link.update("SELECT @mirror@.fit_privileges()");
+                }));
         link.run(SHORT_LOCK_WAITS);
         tables(link).forEach(table -> prepare(link, table, onWait));
         unrestorable(link)
-                .forEach(statement ->
-                        tell.accept("A table is out of reach, and keeps its replica identity. As its owner, run: " + statement));
+                .forEach(statement -> tell.accept(
+                        "A table is out of reach, and keeps its replica identity. As its owner, run: " + statement));
         inTransaction(link, () -> onWait.accept(OWN_TABLES), () -> {
             Dependents.requireNone(link); // The waits may have been long.
             // The event triggers go with their function, whoever owns them.

@@ -64,9 +64,8 @@ public final class Receipts implements AutoCloseable {
         return requireNonNull(link)
                 .query(
                         "SELECT * FROM @mirror@.receipts_of(?)",
-                        row -> new OfTransaction(
-                                transaction, row.getBoolean(1), Set.copyOf(List.of((Long[])
-                                        row.getArray(2).getArray()))),
+                        row -> new OfTransaction(transaction, row.getBoolean(1), Set.copyOf(List.of((Long[])
+                                row.getArray(2).getArray()))),
                         Integer.toUnsignedLong(transaction));
     }
 

@@ -35,7 +35,8 @@ final class DefaultSettings implements Fact {
             ORDER BY setdatabase, 1, 2""".formatted(AMONG_NAMES);
 
     /** It runs under the search path that the database's owner has chosen, so it uses no operator or function. */
-    private static final String OF_SERVER = "SELECT name, source, setting FROM pg_catalog.pg_settings WHERE setting IS NOT NULL";
+    private static final String OF_SERVER =
+            "SELECT name, source, setting FROM pg_catalog.pg_settings WHERE setting IS NOT NULL";
 
     private static final Set<String> OVERRIDING_SOURCES = Set.of("global", "database", "user", "database user");
 

@@ -93,7 +93,12 @@ final class StreamedTransaction implements AutoCloseable {
             int writer = logged.writer().orElseThrow();
             checkState(Integer.compareUnsigned(writer - id, MAX_DISTANCE) < 0);
             noticeBytes += bytes.length;
-            pass(writer, bytes, offset, () -> noticeBytes < MAX_NOTICE_BYTES && expectedTables.add(new ExpectedTables.Noticed(logged, logged.notice())));
+            pass(
+                    writer,
+                    bytes,
+                    offset,
+                    () -> noticeBytes < MAX_NOTICE_BYTES
+                            && expectedTables.add(new ExpectedTables.Noticed(logged, logged.notice())));
         } catch (RuntimeException _) {
             giveUp("it holds a notice that the present functions cannot have written");
         }

@@ -17,7 +17,17 @@ END $$;
 SELECT
   @mirror@.keep (name, '{}')
 FROM
-  unnest(ARRAY['settings', 'history', 'triggers_as_installed', 'former_notes', 'aliases', 'table_aliases', 'remembered']) name
+  unnest(
+    ARRAY[
+      'settings',
+      'history',
+      'triggers_as_installed',
+      'former_notes',
+      'aliases',
+      'table_aliases',
+      'remembered'
+    ]
+  ) name
 WHERE
   to_regproc('@mirror@.' || name) IS NULL;
 
