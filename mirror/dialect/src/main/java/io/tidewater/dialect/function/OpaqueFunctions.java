@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 final class OpaqueFunctions {
     /** An instant, as the mirror stores it inside another value. */
     private static final Pattern INSTANT =
-            Pattern.compile("\\d{4,}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(\\.\\d+)?\\+00( BC)?");
+            Pattern.compile("(?<!\\d)\\d{4,}+-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(\\.\\d+)?\\+00( BC)?");
 
     /** Equal values of these types have one text. */
     private static final Set<TypeIdentity> EQUAL_AS_TEXT = Set.of(

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.Interval;
 import java.time.LocalDate;
@@ -36,6 +37,11 @@ public record TimeFormat(List<Part> parts) {
             Pattern.DOTALL);
     private static final LoadingCache<String, TimeFormat> PARSED =
             Caffeine.newBuilder().maximumSize(200).executor(Runnable::run).build(TimeFormat::parse);
+    private static final int LONGEST_CACHED = 256;
+
+    /** A part, its text, and what it prints. */
+    private static final int BYTES_PER_PART = 3 * Footprint.OBJECT;
+
     private static final List<String> ROMAN = List.of("I II III IV V VI VII VIII IX X XI XII".split(" ", -1));
     private static final int NAME_WIDTH = 9;
 
@@ -52,12 +58,13 @@ public record TimeFormat(List<Part> parts) {
     }
 
     public static TimeFormat of(String pattern) {
-        return PARSED.get(pattern);
+        return pattern.length() <= LONGEST_CACHED ? PARSED.get(pattern) : parse(pattern);
     }
 
     private static TimeFormat parse(String pattern) {
         List<Part> parts = new ArrayList<>();
         for (Matcher match = PART.matcher(pattern); match.find(); ) {
+            Work.charge(BYTES_PER_PART);
             String code = match.group("code");
             if (code != null) {
                 String prefix = Objects.requireNonNullElse(match.group("prefix"), "");

@@ -88,8 +88,8 @@ final class WorkerRun implements Outcome.Streaming {
                 send(Order.CLOSE);
                 whole(this::receive);
             }
-        } catch (Link.Broken _) {
-            // Nothing is left to close.
+        } catch (Link.Broken | PgException _) {
+            // Nothing is left to close, or the worker does so once it finds the link gone.
         } finally {
             worker.giveBack(link, inStep);
         }

@@ -131,6 +131,6 @@ final class Groups {
     }
 
     long bytes() {
-        return bytes;
+        return rollup == null ? bytes : bytes + rollup.bytes();
     }
 }

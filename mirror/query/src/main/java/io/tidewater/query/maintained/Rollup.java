@@ -51,6 +51,10 @@ final class Rollup {
                         + (Tuples.get(tuple, columns, columns - 1) == null ? 0 : 1);
     }
 
+    long bytes() {
+        return shown.bytes() + (long) Integer.BYTES * codes.length;
+    }
+
     View view() {
         return new View(codes, shown.tuples(), shown.size());
     }
