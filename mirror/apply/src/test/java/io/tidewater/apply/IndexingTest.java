@@ -1,7 +1,10 @@
 package io.tidewater.apply;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.LongMath;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
 import io.tidewater.table.RowDigest;
@@ -22,6 +25,7 @@ import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.state.VersionReader;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -69,8 +73,13 @@ class IndexingTest {
             trade(mirror);
             TableState table = mirror.state().table(1);
             TableIndex index = indexes(mirror).getFirst();
-            // Three in each of the four tiers that runs of this table can reach.
             assertThat(index.runs().size()).isLessThanOrEqualTo(12);
+            assertThat(index.runs().values().stream()
+                            .filter(run -> run.bytes() <= SMALL_FILES.taskBytes())
+                            .collect(groupingBy(
+                                    run -> LongMath.log2(run.liveRows(table), RoundingMode.FLOOR) / 2, counting())))
+                    .as("a fourth small run of about one size is merged at once")
+                    .allSatisfy((_, runs) -> assertThat(runs).isLessThan(4));
             assertThat(index.liveRows(table)).isGreaterThan(table.liveRows() * 9 / 10);
             if (round % 20 == 0) {
                 assertThat(throughIndex(mirror)).isEqualTo(orders.expected());

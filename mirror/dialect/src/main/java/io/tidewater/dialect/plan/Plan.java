@@ -1,9 +1,11 @@
 package io.tidewater.dialect.plan;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ public sealed interface Plan {
 
     /** Visits this step and all within it, those of subqueries included. */
     default void walk(Consumer<Plan> visitor) {
+        Work.step(Footprint.OBJECT);
         visitor.accept(this);
         inputs().forEach(input -> input.walk(visitor));
         expressions().stream()

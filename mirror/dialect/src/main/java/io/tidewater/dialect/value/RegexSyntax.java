@@ -2,6 +2,7 @@ package io.tidewater.dialect.value;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.collation.Aspect;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.pgwire.PgException;
@@ -38,6 +39,14 @@ final class RegexSyntax {
     private static final Pattern RUN_THEN_WORD =
             Pattern.compile("(\\\\[wdsWDS]|(?<!\\\\)\\w|\\[[^]]+])[*+?]\\(\\?:(\\w{2,})\\)[*+?]");
 
+    /**
+     * Always matches, but asks the text for its length if the matcher's bounds are transparent. One follows each choice,
+     * so that backtracking which reads no character can be counted too.
+     */
+    private static final String PROBE = "(?=)";
+
+    private static final int LONG_SOURCE = 1000;
+
     private final String source;
     private final boolean newlines;
     private final boolean anyCase;
@@ -68,8 +77,12 @@ final class RegexSyntax {
         this.anyCase = anyCase;
         this.source = source;
         this.newlines = newlines;
+        // Java prepares to search for a literal beginning in a time that grows with the square of its length.
+        java.append(source.length() > LONG_SOURCE ? PROBE : "");
         while (at < source.length()) {
+            int before = java.length();
             next();
+            Work.charge((long) Regex.BYTES_PER_COMPILED_CHARACTER * (java.length() - before));
         }
     }
 
@@ -128,15 +141,14 @@ final class RegexSyntax {
             if (newlines && words.contains("$")) {
                 return "|";
             }
-            return words.stream()
-                            .allMatch(word -> words.stream()
-                                            .filter(other -> other.startsWith(word))
-                                            .count()
-                                    == 1)
-                    ? ""
-                    : "|";
+            return words.stream().allMatch(word -> beginsNoOther(word, words)) ? "" : "|";
         });
         return alternatives && rest.contains("|") && !source.matches("\\([^()]*\\)");
+    }
+
+    private static boolean beginsNoOther(String word, List<String> words) {
+        Work.step(words.size());
+        return words.stream().filter(other -> other.startsWith(word)).count() == 1;
     }
 
     private void next() {
@@ -162,7 +174,7 @@ final class RegexSyntax {
             nests |= !group.isEmpty() || quantifier.group().matches("\\{\\d+}\\?");
             greedy += !fixed && quantifier.group(1).isEmpty() ? 1 : 0;
             lazy += quantifier.group(1).length();
-            java.append(quantifier.group());
+            java.append(quantifier.group()).append(PROBE);
         } else if (opening != null) {
             if (source.startsWith("?", at)) {
                 throw PgException.unsupported("an option inside a regular expression");
@@ -184,7 +196,8 @@ final class RegexSyntax {
                         case '$' -> newlines ? "(?=\\n|\\z)" : "\\z";
                         case '^' -> newlines ? "(?<![^\\n])" : "^";
                         case '.' -> newlines ? "[^\\n]" : ".";
-                        case '|', ')' -> Character.toString(c);
+                        case '|' -> "|" + PROBE;
+                        case ')' -> ")";
                         default -> characters(c, c);
                     });
         }

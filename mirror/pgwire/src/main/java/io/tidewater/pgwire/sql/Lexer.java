@@ -3,6 +3,7 @@ package io.tidewater.pgwire.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Token.Kind;
@@ -13,6 +14,8 @@ import java.util.List;
 public final class Lexer {
     /** Parsed, a token takes over a hundred bytes, so a statement that fits a message could exhaust the heap. */
     private static final int MAX_TOKENS = 2_000_000;
+
+    private static final int BYTES_PER_TOKEN = 96;
 
     private static final int MAX_STATEMENTS = 1_000_000;
     private static final int MAX_IDENTIFIER_BYTES = 63;
@@ -28,6 +31,11 @@ public final class Lexer {
 
     /** All tokens, the last of them of kind END. */
     public static List<Token> tokenize(String sql) {
+        // Functions read names with it too, which may be any text.
+        return Work.briefly(() -> tokensOf(sql));
+    }
+
+    private static List<Token> tokensOf(String sql) {
         var lexer = new Lexer(sql);
         List<Token> tokens = new ArrayList<>();
         do {
@@ -35,6 +43,7 @@ public final class Lexer {
                 throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "a statement may have " + MAX_TOKENS + " tokens")
                         .withHint("Split it, or use COPY.");
             }
+            Work.charge(BYTES_PER_TOKEN);
             tokens.add(lexer.next());
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;

@@ -18,7 +18,6 @@ import io.tidewater.query.engine.StoredValues;
 import io.tidewater.query.spread.LocalWorker;
 import io.tidewater.query.spread.SpreadScans;
 import io.tidewater.scan.ColumnTotals;
-import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
@@ -73,8 +72,7 @@ final class SpreadTotals implements Shortcut {
             // The engine decides whether an operand that fails is needed at all.
             return otherwise.get();
         }
-        Split split = ReadException.translating(
-                        () -> scans.plan(query.scope().snapshot(), ScanRequest.of(tableId, columnIds, filter)))
+        Split split = scans.plan(query.scope().snapshot(), ScanRequest.of(tableId, columnIds, filter))
                 .orElse(null);
         if (split == null
                 || !split.columns().stream().allMatch(column -> column.type().isLong())

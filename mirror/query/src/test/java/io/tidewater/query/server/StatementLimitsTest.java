@@ -52,6 +52,9 @@ class StatementLimitsTest {
                 "length(jsonb_pretty((repeat('[', 100) || repeat('1,', 60000) || '1' || repeat(']', 100))::jsonb))",
                 "length(('[' || repeat('1e100000,', 400) || '1]')::jsonb::text)",
                 "json_array_length(('[' || repeat('1,', 600000) || '1]')::json)",
+                "length(to_char(now(), repeat('Y-', 400000)))",
+                "'a' ~ repeat('a,', 400000)",
+                "to_regclass(repeat('a.', 400000) || 'a')",
                 "cardinality(('{' || repeat('a,', 600000) || 'a}')::text[])",
                 "length(repeat('x', 1500000) || n) + length(repeat('y', 1500000) || n) + length(repeat('z', 1500000) || n)",
                 "(SELECT count(*) FROM generate_series('2024-01-01'::timestamptz, '2024-01-22', '1 second'))"
@@ -96,6 +99,16 @@ class StatementLimitsTest {
             assertThat(rows(connection, "EXECUTE p('%a_')")).containsExactly("t");
             assertThat(rows(connection, "SELECT %s ILIKE '%s%%b_' FROM numbers".formatted(text, "%A".repeat(20))))
                     .containsExactly("f");
+        }
+    }
+
+    @Test
+    void aRegularExpressionThatBacktracksWithoutReadingIsRefused() throws SQLException {
+        try (Connection connection = server.connect()) {
+            for (String choice : new String[] {"(|)", "()?", "(?:\\y|$)"}) {
+                assertThat(failure(connection, "SELECT n::text ~ '1%s^' FROM numbers".formatted(choice.repeat(60))))
+                        .isEqualTo("54000");
+            }
         }
     }
 
