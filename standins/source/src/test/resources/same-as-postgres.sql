@@ -120,3 +120,22 @@ ROLLBACK
 DROP TABLE k, nope
 DROP TABLE IF EXISTS nope
 TRUNCATE nope
+CREATE TABLE wide (id int PRIMARY KEY, a real DEFAULT 0.1, b real DEFAULT '0.1', c real DEFAULT 0.1::real, d real DEFAULT 16777217, e real DEFAULT -0.5, s varchar(3) DEFAULT 'äb    ')
+INSERT INTO wide VALUES (1)
+ALTER TABLE wide ADD f real DEFAULT 0.3::float8, ADD g real DEFAULT 0.50000000001, ADD h real DEFAULT NULL, ADD i real DEFAULT 'NaN'
+ALTER TABLE wide ALTER a TYPE float8, ALTER b TYPE float8, ALTER c TYPE float8, ALTER d TYPE float8, ALTER e TYPE float8, ALTER s TYPE varchar(5)
+ALTER TABLE wide ALTER f TYPE float8, ALTER g TYPE float8, ALTER h TYPE float8, ALTER i TYPE float8
+INSERT INTO wide VALUES (2), (3)
+ALTER TABLE wide ALTER s TYPE text, DROP c
+UPDATE wide SET a = DEFAULT, s = DEFAULT WHERE id = 3
+SELECT * FROM wide ORDER BY id
+CREATE TABLE unused (id int PRIMARY KEY, v int, s varchar(2))
+INSERT INTO unused VALUES (1) ON CONFLICT (id) DO UPDATE SET v = 'x'
+INSERT INTO unused VALUES (1) ON CONFLICT (id) DO UPDATE SET s = 'long'
+INSERT INTO unused VALUES (1) ON CONFLICT (id) DO UPDATE SET v = unused.v + 'x'
+UPDATE unused SET v = v * (2147483647 + 1)
+UPDATE unused SET v = -('x' - v)
+SELECT 'x'::int FROM unused
+SELECT v + 'x' FROM unused LIMIT 0
+DELETE FROM unused WHERE id = NULL AND v = 'x'
+SELECT * FROM unused

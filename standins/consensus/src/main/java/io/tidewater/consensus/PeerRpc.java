@@ -15,6 +15,8 @@ enum PeerRpc {
     VOUCH,
     /** Returns the member's {@link Standing}. */
     STANDING,
+    /** Succeeds if the member's {@link StateMachine#probe} does. */
+    PROBE,
     COMMAND,
     QUERY;
 

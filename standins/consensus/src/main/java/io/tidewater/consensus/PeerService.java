@@ -59,6 +59,7 @@ final class PeerService {
         return switch (rpc) {
             case STATUS -> CompletableFuture.completedFuture(Json.bytes(status.get()));
             case STANDING -> CompletableFuture.completedFuture(Json.bytes(standing.get()));
+            case PROBE -> machine.probe().thenApply(_ -> new byte[0]);
             case VOUCH -> leadership().vouch().thenApply(Json::bytes);
             case COMMAND -> leadership().append(ByteBuffer.wrap(request)).thenApply(Leadership.Applied::result);
             case QUERY -> query(leadership(), request);

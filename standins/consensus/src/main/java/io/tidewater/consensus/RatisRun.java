@@ -59,6 +59,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final MachineAdapter adapter;
     private final Admission admission;
     private final CatchUp catchUp;
+    private final Relief relief;
     private final AppendOrder order = new AppendOrder(() -> division().getRaftLog());
     private final RatisThreads threads;
     private final RaftServer server;
@@ -89,6 +90,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.names = new DurableNames(config, this::fail);
         this.adapter = new MachineAdapter(config, machine, snapshots, names, peers, this::fail);
         this.catchUp = new CatchUp(config.group().electionTimeout());
+        this.relief = new Relief(config, peers, machine);
         this.admission = new Admission(config, peers, incarnations, this);
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), true));
@@ -237,6 +239,14 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     void seekSuccessor() {
         try {
             succession().step(this::standing);
+        } catch (IOException e) {
+            LOG.warn("The lead could not be passed on", e);
+        }
+    }
+
+    void seekRelief() {
+        try {
+            succession().giveWayTo(relief.abler());
         } catch (IOException e) {
             LOG.warn("The lead could not be passed on", e);
         }

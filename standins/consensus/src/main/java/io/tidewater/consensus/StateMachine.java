@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,19 @@ public interface StateMachine {
     /** A leader without room for more hands over to members that have some. Called from any thread. */
     default boolean hasRoom() {
         return true;
+    }
+
+    /** Whether this member leads, and the work that it does outside the group has stood still for some seconds. Called from any thread. */
+    default boolean isStalled() {
+        return false;
+    }
+
+    /**
+     * Tries, now and on any member, what that work depends on. A stalled leader that fails at it hands over to a member that
+     * succeeds. It must not block.
+     */
+    default CompletableFuture<?> probe() {
+        return CompletableFuture.completedFuture(null);
     }
 
     /** Whether a snapshot is a whole state even if the entries after {@link #oldestNeededIndex} are lost. */

@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.Set;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,11 +25,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes the leader in two cases where Ratis is slow to, or never would. Both only start an ordinary election, and both
+ * Changes the leader in three cases where Ratis is slow to, or never would. All only start an ordinary election, and all
  * go by evidence that a machine short of processor time does not produce.
  *
  * <ul>
  *   <li>A leader whose disk is full, or far slower than its followers', hands over to one of them.
+ *   <li>A leader that cannot do its work outside the group hands over to a follower that can: see {@link Relief}.
  *   <li>When a majority finds the leader's port closed, the one with the longest log stands at once.
  * </ul>
  */
@@ -177,11 +179,21 @@ final class Succession {
     /** Only to followers that can commit without this member. */
     private void handOver(String unfitness) throws IOException {
         Map<NodeSpec, Standing> fit = ask(_ -> true, peer -> peer.caughtUp() && peer.hasRoom());
-        if (fit.size() < config.majority()) {
-            return;
+        if (fit.size() >= config.majority()) {
+            transfer(best(fit).name(), "This member's disk is " + unfitness);
         }
-        String successor = best(fit).name();
-        LOG.warn("This member's disk is {}, so it hands the lead to {}", unfitness, successor);
+    }
+
+    /** This member still counts toward a majority, so one of these is enough. */
+    void giveWayTo(Set<NodeSpec> abler) throws IOException {
+        Map<NodeSpec, Standing> fit = ask(abler::contains, peer -> peer.caughtUp() && peer.hasRoom());
+        if (!fit.isEmpty()) {
+            transfer(best(fit).name(), "This member cannot reach what it needs, though others can");
+        }
+    }
+
+    private synchronized void transfer(String successor, String reason) throws IOException {
+        LOG.warn("{}, so it hands the lead to {}", reason, successor);
         handedOver = true;
         handingOver = true;
         try {

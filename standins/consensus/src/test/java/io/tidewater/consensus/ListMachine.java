@@ -1,5 +1,7 @@
 package io.tidewater.consensus;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Json;
@@ -20,11 +22,14 @@ final class ListMachine implements StateMachine {
     private final List<String> words = new ArrayList<>();
     private final Map<String, Long> indexes = new HashMap<>();
     private long index;
+    private volatile boolean leads;
     volatile long hold = Long.MAX_VALUE;
     volatile boolean restoredSnapshot;
     volatile long ballastBytes;
     volatile boolean failNextApply;
     volatile boolean hasRoom = true;
+    volatile boolean cutOff;
+    final AtomicInteger probes = new AtomicInteger();
     volatile boolean survivesLossOfLog = true;
     volatile Runnable beforeApply = () -> {};
     volatile Runnable beforeRestore = () -> {};
@@ -105,6 +110,29 @@ final class ListMachine implements StateMachine {
     @Override
     public boolean hasRoom() {
         return hasRoom;
+    }
+
+    @Override
+    public void leadershipStarted(Leadership leadership) {
+        leads = true;
+    }
+
+    @Override
+    public void leadershipEnded(Leadership leadership) {
+        leads = false;
+    }
+
+    @Override
+    public boolean isStalled() {
+        return leads && cutOff;
+    }
+
+    @Override
+    public CompletableFuture<?> probe() {
+        probes.incrementAndGet();
+        return cutOff
+                ? CompletableFuture.failedFuture(new IOException("Cut off"))
+                : CompletableFuture.completedFuture(null);
     }
 
     @Override

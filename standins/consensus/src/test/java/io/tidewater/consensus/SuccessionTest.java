@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import java.util.stream.Stream;
 import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,24 @@ class SuccessionTest {
 
             group.machines[group.after(full, 1)].hasRoom = true;
             until("another member leads", () -> group.leader() != full);
+            group.write(5);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aLeaderThatIsCutOffFromItsWorkGivesWayOnlyToAMemberThatIsNot() throws IOException {
+        try (var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            int able = group.after(group.leader(), 2);
+            Stream.of(able, group.after(able, 2), group.after(able, 1))
+                    .forEach(member -> group.machines[member].cutOff = true);
+
+            until("it has been asked several times", () -> group.machines[able].probes.get() >= 4 || group.leads(able));
+            assertThat(group.replicas).noneMatch(replica -> replica.run().succession().hasHandedOver());
+
+            group.machines[able].cutOff = false;
+            until("the able one leads", () -> group.leader() == able);
             group.write(5);
             group.awaitAgreement();
         }

@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import io.tidewater.table.metalog.MetalogEntry;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Node;
@@ -32,6 +33,9 @@ final class LeaderDuties implements CommitLog {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration SLOW_ENTRY = Duration.ofMillis(100);
+    /** Capture publishes at least once a second, even with nothing to say. */
+    private static final Duration STALL = Duration.ofSeconds(3);
+
     private static final int TICKS_PER_HEARTBEAT = 10;
 
     /** What outlives the terms of one process. */
@@ -46,7 +50,9 @@ final class LeaderDuties implements CommitLog {
     private final Thread thread =
             Thread.ofPlatform().daemon().name("source-leader").unstarted(this::run);
     private volatile @Nullable TransactionManager transactionManager;
-    private volatile @Nullable Node capture;
+    private volatile @Nullable CaptureWorker capture;
+    private Optional<MetalogEntry> lastPublished = Optional.empty();
+    private volatile long publishedAt;
 
     /** Whether this term's log is known to hold all that was ever committed: see {@link HistoryCheck}. */
     private volatile boolean whole;
@@ -71,6 +77,11 @@ final class LeaderDuties implements CommitLog {
 
     Optional<Node> capture() {
         return Optional.ofNullable(capture);
+    }
+
+    /** Whether this node is the one to capture, and has published nothing lately. */
+    boolean isCaptureStalled() {
+        return capture != null && System.nanoTime() - publishedAt > STALL.toNanos();
     }
 
     /** Does not wait. */
@@ -109,6 +120,7 @@ final class LeaderDuties implements CommitLog {
         try {
             for (long tick = 1; !started.isOver(); tick++) {
                 placeCapture(started);
+                noteProgress();
                 if (ended.await(TICK.toMillis(), TimeUnit.MILLISECONDS)) {
                     break;
                 }
@@ -130,8 +142,17 @@ final class LeaderDuties implements CommitLog {
             stopCapture();
             deputation.appoint();
         } else if (capture == null) {
+            publishedAt = System.nanoTime();
             capture = CaptureWorker.start(
                     shared.context(), shared.store(), new LogChangeSource(replica, shared.log(), new Own(started)));
+        }
+    }
+
+    private void noteProgress() {
+        Optional<MetalogEntry> published = Optional.ofNullable(capture).flatMap(CaptureWorker::published);
+        if (published.isPresent() && !published.equals(lastPublished)) {
+            lastPublished = published;
+            publishedAt = System.nanoTime();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import java.util.concurrent.CompletableFuture;
 import io.tidewater.base.Json;
 import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Leadership;
@@ -30,6 +31,10 @@ final class SourceMachine implements StateMachine, AutoCloseable {
         void evictReaders();
 
         boolean hasRoom();
+
+        boolean isCaptureStalled();
+
+        CompletableFuture<?> probeStore();
 
         Deputy.Answer answer(Deputy.Offer offer);
     }
@@ -126,6 +131,16 @@ final class SourceMachine implements StateMachine, AutoCloseable {
     @Override
     public boolean hasRoom() {
         return listener.hasRoom();
+    }
+
+    @Override
+    public boolean isStalled() {
+        return listener.isCaptureStalled();
+    }
+
+    @Override
+    public CompletableFuture<?> probe() {
+        return listener.probeStore();
     }
 
     /** The rows are copied while an entry may be half applied, and only the log says whose they are. */

@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import java.util.concurrent.CompletableFuture;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -230,6 +231,18 @@ public final class SourceNode implements Node {
         @Override
         public boolean hasRoom() {
             return !bounds.diskFull();
+        }
+
+        @Override
+        public boolean isCaptureStalled() {
+            LeaderDuties current = term;
+            return current != null && current.isCaptureStalled();
+        }
+
+        @Override
+        public CompletableFuture<?> probeStore() {
+            return CompletableFuture.runAsync(
+                    () -> StoreProbe.run(shared.store()), context.environment().io());
         }
 
         @Override

@@ -29,6 +29,7 @@ final class TestSource implements AutoCloseable {
     final ClusterConfig config;
     private final BaseRows baseRows;
     private final FaultyStore store = new FaultyStore(bucket);
+    private final Map<NodeSpec, FaultyStore> routes = new ConcurrentHashMap<>();
     private final Map<NodeSpec, Node> running = new ConcurrentHashMap<>();
 
     TestSource(Path directory, int nodes, Map<String, String> settings) {
@@ -62,7 +63,12 @@ final class TestSource implements AutoCloseable {
                 node,
                 Measured.start(
                         new NodeContext(config, node, false, Environment.SYSTEM),
-                        context -> SourceNode.start(context, store, baseRows)));
+                        context -> SourceNode.start(context, route(node), baseRows)));
+    }
+
+    /** One node's way to the store. */
+    FaultyStore route(NodeSpec node) {
+        return routes.computeIfAbsent(node, _ -> new FaultyStore(store));
     }
 
     void stop(NodeSpec node) {

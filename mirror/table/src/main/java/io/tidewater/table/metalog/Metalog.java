@@ -9,13 +9,16 @@ import java.util.UUID;
 
 /** Where the metalog and the objects that it names lie in the store. */
 public final class Metalog {
+    /** The folder of its entries. */
+    public static final String NAME = "metalog";
+
     /** All that capture uploads is under this prefix, and then under its epoch. */
     public static final String OBJECT_PREFIX = "changes/";
 
     private Metalog() {}
 
     public static Chain chain(ObjectStore store, Environment environment, UUID mirror) {
-        return new Chain(store, environment, "metalog", mirror);
+        return new Chain(store, environment, NAME, mirror);
     }
 
     /** Keys sort by epoch, and within it in the order of their uploads' start. */

@@ -1,5 +1,8 @@
 package io.tidewater.source.exec;
 
+import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.server.Result;
+import java.util.ArrayList;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
@@ -26,12 +29,39 @@ final class Binder {
     private final List<Column> columns;
     private final String alias;
     private final List<PgType> parameterTypes;
+    private final List<Operand> constants = new ArrayList<>();
 
     /** @param parameterTypes is extended, and its unknown types are filled in, as parameters are met */
     Binder(List<Column> columns, String alias, List<PgType> parameterTypes) {
         this.columns = columns;
         this.alias = alias;
         this.parameterTypes = parameterTypes;
+    }
+
+    /** Notes a value that is worked out only for a row, in case it needs none. */
+    void usedForEachRow(Expression expression, Operand operand) {
+        if (!expression.namesColumn()) {
+            constants.add(operand);
+        }
+    }
+
+    /** PostgreSQL works out every constant before it reads a row, so a bad one fails a statement that would never use it. */
+    StatementPlan checkingConstants(StatementPlan plan) {
+        List<Operand> checked = List.copyOf(constants);
+        return checked.isEmpty()
+                ? plan
+                : new StatementPlan() {
+                    @Override
+                    public Result run(Execution run) {
+                        checked.forEach(constant -> constant.value(run));
+                        return plan.run(run);
+                    }
+
+                    @Override
+                    public List<Field> fields() {
+                        return plan.fields();
+                    }
+                };
     }
 
     Column column(int position) {
@@ -137,6 +167,10 @@ final class Binder {
         requireTyped(typed, "unknown " + arithmetic.operator().symbol() + " unknown");
         Operand first = bind(typed, PgType.TEXT, scope);
         Operand second = bind(other, first.type().base(), scope);
+        if (arithmetic.namesColumn()) {
+            usedForEachRow(typed, first);
+            usedForEachRow(other, second);
+        }
         return Arithmetic.of(arithmetic.operator(), leftFirst ? first : second, leftFirst ? second : first);
     }
 

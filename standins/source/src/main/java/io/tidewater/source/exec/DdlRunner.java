@@ -1,5 +1,7 @@
 package io.tidewater.source.exec;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.server.Client;
@@ -59,14 +61,16 @@ final class DdlRunner {
     private String create(Command.CreateTable create) {
         if (isFree(create.name(), create.ifNotExists())) {
             List<Column> columns = new ArrayList<>();
+            Map<Integer, String> written = new HashMap<>();
             for (ColumnDefinition definition : create.columns()) {
                 requireFreeName(columns, definition.name());
                 columns.add(
                         columnOf(definition, columns.size() + 1, create.key().contains(definition.name())));
+                written.putAll(writtenDefault(definition, columns.getLast()));
             }
             int id = transaction.newTableId();
             TableSchema schema = new TableSchema(id, 1, "public", create.name(), columns, keyOf(create, columns));
-            transaction.changeTable(Action.DEFINE, null, Table.empty(schema, id));
+            transaction.changeTable(Action.DEFINE, null, Table.empty(schema, id).withWrittenDefaults(written));
         }
         return "CREATE TABLE";
     }
@@ -111,7 +115,7 @@ final class DdlRunner {
             for (Command.Alteration alteration : alter.alterations().stream()
                     .sorted(Comparator.comparingInt(DdlRunner::pass))
                     .toList()) {
-                table = altered(table, alteration);
+                table = altered(table, alteration).withLayoutsSince(before);
             }
             if (!table.name().equals(before.name()) || !table.columns().equals(before.columns())) {
                 transaction.changeTable(Action.DEFINE, before, table);
@@ -134,7 +138,7 @@ final class DdlRunner {
                     return new Column(old.id(), newName, old.type(), old.nullable(), old.initialDefault());
                 });
             case Command.ChangeType change ->
-                replaceColumn(table, change.name(), old -> widened(old, Types.forColumn(change.type())));
+                replaceColumn(table, change.name(), old -> widened(table, old, Types.forColumn(change.type())));
             case Command.RenameTable(String newName) ->
                 isFree(newName, false) ? table.altered(newName, table.columns()) : table;
         };
@@ -159,7 +163,7 @@ final class DdlRunner {
         }
         List<Column> columns = new ArrayList<>(table.columns());
         columns.add(column);
-        return table.altered(table.name(), columns);
+        return table.altered(table.name(), columns).withWrittenDefaults(writtenDefault(add.column(), column));
     }
 
     private Table dropColumn(Table table, Command.DropColumn drop) {
@@ -176,10 +180,13 @@ final class DdlRunner {
         return table.altered(table.name(), columns);
     }
 
-    private static Column widened(Column old, ColumnType type) {
+    private static Column widened(Table table, Column old, ColumnType type) {
         if (!Types.widens(old.type(), type)) {
             throw PgException.unsupported("changing type %s to %s".formatted(PgTypes.of(old.type()), PgTypes.of(type)))
                     .withHint("Integers, real, the precision of numeric and the length of varchar can be widened.");
+        }
+        if (!type.equals(old.type())) {
+            Defaults.requireKnownBeforeWidening(table, old);
         }
         return new Column(
                 old.id(),
@@ -215,11 +222,28 @@ final class DdlRunner {
         Value value = new Binder(List.of(), "", List.of())
                 .assigned(definition.defaultValue(), plain, Binder.Scope.NO_ROW)
                 .value(run);
-        if (value instanceof Value.OfBytes(byte[] bytes) && bytes.length > MAX_DEFAULT_BYTES) {
+        if (value instanceof Value.OfBytes(byte[] bytes)) {
+            requireShortDefault(bytes.length);
+        }
+        return new Column(id, plain.name(), plain.type(), plain.nullable(), Optional.ofNullable(value));
+    }
+
+    private Map<Integer, String> writtenDefault(ColumnDefinition definition, Column column) {
+        if (definition.defaultValue() == null) {
+            return Map.of();
+        }
+        Operand unfitted = new Binder(List.of(), "", List.of())
+                .bind(definition.defaultValue(), PgTypes.of(column.type()).base(), Binder.Scope.NO_ROW);
+        Optional<String> written = Defaults.written(column, unfitted, run);
+        written.ifPresent(text -> requireShortDefault(text.length()));
+        return written.map(text -> Map.of(column.id(), text)).orElse(Map.of());
+    }
+
+    private static void requireShortDefault(int bytes) {
+        if (bytes > MAX_DEFAULT_BYTES) {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a default may have " + MAX_DEFAULT_BYTES + " bytes");
         }
-        return new Column(id, plain.name(), plain.type(), plain.nullable(), Optional.ofNullable(value));
     }
 
     private static boolean isConstant(Expression expression) {

@@ -67,7 +67,7 @@ final class InsertPlan implements StatementPlan {
     public Result run(Execution run) {
         TableWriter writer = new TableWriter(table, run);
         if (onConflict != null) {
-            return Result.Done.inserted(upsert(writer, onConflict, run));
+            return Result.Done.inserted(upsert(writer, onConflict.withConstants(run), run));
         }
         for (Assignments row : rows) {
             writer.insert(row.applyTo(defaults, run));
@@ -79,6 +79,7 @@ final class InsertPlan implements StatementPlan {
     private long upsert(TableWriter writer, Assignments update, Execution run) {
         Set<Key> affected = new HashSet<>();
         long count = 0;
+        long keyBytes = 0;
         for (Assignments row : rows) {
             run.excluded = row.applyTo(defaults, run);
             Version found = writer.insertIfAbsent(run.excluded);
@@ -96,6 +97,9 @@ final class InsertPlan implements StatementPlan {
                 run.row = table.rows().decode(found.row());
                 key = writer.update(found, run.row, update.applyTo(run.row, run));
             }
+            // Defaults can make the keys far longer than the statement.
+            keyBytes += key.length;
+            run.client.needMemory(keyBytes);
             affected.add(new Key(key));
             count++;
         }

@@ -17,6 +17,8 @@ import java.util.List;
  */
 public final class Plans {
     private static final long MAX_SQL_CHARS = 2 << 20;
+    /** A short text can name every column of a wide table. */
+    private static final int CHARS_FOR_EACH_COLUMN = 8;
 
     /** A statement bound to one version of its table. */
     record Bound(String sql, Command.OnRows command, Table table, List<PgType> parameterTypes, StatementPlan plan) {
@@ -30,7 +32,7 @@ public final class Plans {
 
     private final Cache<Key, Bound> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_SQL_CHARS)
-            .weigher((Key key, Bound _) -> key.sql().length() + 100)
+            .weigher((Key key, Bound bound) -> key.sql().length() + 100 + CHARS_FOR_EACH_COLUMN * bound.table().columns().size())
             .executor(Runnable::run)
             .build();
 
@@ -46,10 +48,8 @@ public final class Plans {
             return known;
         }
         List<PgType> types = new ArrayList<>(declaredTypes);
-        StatementPlan plan = StatementPlan.of(
-                command,
-                new TableCodec(table),
-                new Binder(table.columns(), command.table().alias(), types));
+        var binder = new Binder(Defaults.forNewRows(table), command.table().alias(), types);
+        StatementPlan plan = binder.checkingConstants(StatementPlan.of(command, new TableCodec(table), binder));
         int untyped = types.indexOf(PgType.UNKNOWN);
         if (untyped >= 0) {
             throw new PgException(

@@ -22,6 +22,8 @@ final class SelectPlan implements StatementPlan {
     /** Its text may be twice as long, in a buffer that is copied as it grows. */
     private static final int COPIES_OF_A_SENT_ROW = 5;
 
+    private static final int MAX_OUTPUTS = 1664;
+
     private final TableCodec table;
     private final List<Condition> where;
     private final List<Field> fields = new ArrayList<>();
@@ -40,7 +42,12 @@ final class SelectPlan implements StatementPlan {
             fields.add(Field.of(first.label(), PgType.INT8));
         } else {
             select.items().stream().flatMap(this::expand).forEach(item -> {
+                if (outputs.size() == MAX_OUTPUTS) {
+                    throw new PgException(
+                            SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_OUTPUTS + " entries");
+                }
                 outputs.add(binder.bind(item.value(), PgType.TEXT, Binder.Scope.ROW));
+                binder.usedForEachRow(item.value(), outputs.getLast());
                 fields.add(new Field(item.label(), outputs.getLast().type()));
             });
         }

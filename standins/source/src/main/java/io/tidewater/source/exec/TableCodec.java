@@ -21,7 +21,7 @@ record TableCodec(Table table, KeyCodec keys, RowCodec rows) {
     /** A row in which every column has its default. */
     @Nullable
     Value[] defaults() {
-        return columns().stream()
+        return Defaults.forNewRows(table).stream()
                 .map(column -> column.initialDefault().orElse(null))
                 .toArray(Value[]::new);
     }

@@ -1,5 +1,6 @@
 package io.tidewater.source.txn;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.tidewater.pgwire.PgException;
@@ -19,6 +20,8 @@ import java.util.Optional;
 final class KeyMoves {
     private static final int MAX_MOVES = 100_000;
     private static final int MAX_MOVES_PER_TRANSACTION = 20_000;
+    /** What the objects around a move take, or those around a transaction's moves. */
+    private static final int OVERHEAD_BYTES = 150;
 
     /** One row, for as long as it keeps its key. */
     record RowId(byte[] key, int birth) {
@@ -28,17 +31,26 @@ final class KeyMoves {
     }
 
     /** The moves of one transaction. */
-    static final class Moves {
+    final class Moves {
         private final Map<ByteBuffer, RowId> targets = new HashMap<>();
+        private long bytes;
         private boolean incomplete;
         private volatile long position = Long.MAX_VALUE;
 
         void add(RowId from, RowId to) {
-            if (targets.size() < MAX_MOVES_PER_TRANSACTION) {
+            long size = OVERHEAD_BYTES + from.key().length + to.key().length;
+            if (targets.size() < MAX_MOVES_PER_TRANSACTION && openBytes.get() + size <= maxBytes) {
+                openBytes.addAndGet(size);
+                bytes += size;
                 targets.put(from.comparable(), to);
             } else {
                 incomplete = true;
             }
+        }
+
+        /** Call it once, when the transaction has ended. */
+        void release() {
+            openBytes.addAndGet(-bytes);
         }
 
         void committedAt(long commitPosition) {
@@ -47,16 +59,26 @@ final class KeyMoves {
     }
 
     private final Deque<Moves> recent = new ArrayDeque<>();
+    private final long maxBytes;
+    private final AtomicLong openBytes = new AtomicLong();
     private int count;
+    private long recentBytes;
     private long forgottenThrough;
+
+    /** @param maxBytes for the moves of all open transactions, and again for those of recent ones */
+    KeyMoves(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
 
     /** Called before the transaction commits, so that whoever gets its locks next finds its moves. */
     synchronized void add(Moves moves) {
         recent.add(moves);
         count += moves.targets.size();
-        while (count > MAX_MOVES && recent.getFirst().position != Long.MAX_VALUE) {
+        recentBytes += OVERHEAD_BYTES + moves.bytes;
+        while ((count > MAX_MOVES || recentBytes > maxBytes) && recent.getFirst().position != Long.MAX_VALUE) {
             Moves oldest = recent.removeFirst();
             count -= oldest.targets.size();
+            recentBytes -= OVERHEAD_BYTES + oldest.bytes;
             forgottenThrough = Math.max(forgottenThrough, oldest.position);
         }
     }

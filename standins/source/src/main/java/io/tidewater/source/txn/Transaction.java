@@ -56,6 +56,7 @@ public final class Transaction {
     private final long startMicros;
     private final WriteSet writes = new WriteSet();
     private final OwnCatalog catalog = new OwnCatalog();
+    private final CatalogBudget.Share catalogShare;
     private final EarlyReads earlyReads;
     private final List<RowLocks.Held> rowLocks = new ArrayList<>();
     /** Whether each is exclusive. */
@@ -82,6 +83,7 @@ public final class Transaction {
             Runnable checkCancelled,
             LongConsumer checkLockTimeout) {
         this.values = values;
+        catalogShare = transactionManager.catalogBudget.new Share();
         earlyReads = new EarlyReads(transactionManager.earlyRows);
         this.transactionManager = transactionManager;
         this.checkCancelled = checkCancelled;
@@ -140,8 +142,10 @@ public final class Transaction {
     /** The caller holds the exclusive locks on both names. A table that is dropped has no {@code after}. */
     public synchronized void changeTable(Change.Action action, @Nullable Table before, @Nullable Table after) {
         checkAlive();
+        Table logged = Objects.requireNonNull(after == null ? before : after).withoutLayouts();
+        catalogShare.take(transactionManager.replica.state().catalog(), before, after, logged);
         catalog.replace(before, after);
-        writes.add(new Change.Ddl(action, Objects.requireNonNull(after == null ? before : after)));
+        writes.add(new Change.Ddl(action, logged));
     }
 
     public synchronized Scan scan(KeyRange range) {
@@ -266,7 +270,7 @@ public final class Transaction {
     /** Notes that a delete and an insert were one row changing its key. */
     public synchronized void moved(byte[] oldKey, int oldBirth, byte[] newKey, int newBirth) {
         if (moves == null) {
-            moves = new KeyMoves.Moves();
+            moves = transactionManager.keyMoves.new Moves();
         }
         moves.add(new RowId(oldKey, oldBirth), new RowId(newKey, newBirth));
     }
@@ -412,6 +416,10 @@ public final class Transaction {
     private void release() {
         ended = true;
         writes.clear();
+        catalogShare.release();
+        if (moves != null) {
+            moves.release();
+        }
         releaseRows();
         if (endLock != null) {
             transactionManager.chunked.remove(id);

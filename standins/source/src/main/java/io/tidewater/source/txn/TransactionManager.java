@@ -37,7 +37,8 @@ public final class TransactionManager {
     final TableLocks tableLocks = new TableLocks();
     final Contention contention = new Contention();
     final EarlyRows earlyRows = new EarlyRows();
-    final KeyMoves keyMoves = new KeyMoves();
+    final KeyMoves keyMoves = new KeyMoves(Runtime.getRuntime().maxMemory() / 32);
+    final CatalogBudget catalogBudget = new CatalogBudget(Runtime.getRuntime().maxMemory() / 16);
     final KeyCeilings ceilings;
     final Unapplied unapplied;
     final GroupCommit groupCommit;

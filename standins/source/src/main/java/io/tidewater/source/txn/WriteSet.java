@@ -38,6 +38,8 @@ final class WriteSet {
         if (change instanceof Change.Row row) {
             latest.put(row.key(), row);
             heapBytes += row.key().length + row.row().length + (row.committed() == null ? 0 : row.committed().length);
+        } else if (change instanceof Change.Ddl ddl) {
+            heapBytes += ddl.table().bytes();
         }
     }
 

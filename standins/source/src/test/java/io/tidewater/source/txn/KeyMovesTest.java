@@ -9,19 +9,20 @@ import io.tidewater.source.txn.KeyMoves.RowId;
 import org.junit.jupiter.api.Test;
 
 class KeyMovesTest {
-    private final KeyMoves moves = new KeyMoves();
+    private final KeyMoves moves = new KeyMoves(1L << 30);
 
     private static RowId row(int key) {
         return new RowId(Ints.toByteArray(key), 1);
     }
 
     private void commit(long position, int firstKey, int count) {
-        KeyMoves.Moves own = new KeyMoves.Moves();
+        KeyMoves.Moves own = moves.new Moves();
         for (int key = firstKey; key < firstKey + count; key++) {
             own.add(row(key), row(-key));
         }
         moves.add(own);
         own.committedAt(position);
+        own.release();
     }
 
     @Test
