@@ -1,5 +1,6 @@
 package io.tidewater.consensus;
 
+import com.google.common.collect.Comparators;
 import static io.tidewater.consensus.PeerChannels.await;
 
 import io.tidewater.base.Json;
@@ -139,7 +140,10 @@ final class Admission {
             // A majority has restarted, so a member that still leads may have had a successor that they forgot.
             boolean deposes =
                     !isMajorityAdmitted(answers) && answers.values().stream().anyMatch(PeerStatus::leading);
-            return Optional.of(new Floor(deposes ? term + 1 : term, log));
+            // An earlier floor still holds. A higher one would wait for entries that perhaps only one member has.
+            Floor known = floor;
+            return Optional.of(
+                    new Floor(deposes ? term + 1 : term, known == null ? log : Comparators.min(known.log(), log)));
         }
         if (answers.size() >= config.majority() && answers.values().stream().anyMatch(PeerStatus::acceptsLoss)) {
             var highest = new Floor(Math.max(term, (log.term() / ERA + 1) * ERA), log);

@@ -45,6 +45,10 @@ final class Partitions implements AutoCloseable {
         parted = pair -> pair.contains(member);
     }
 
+    void partAll() {
+        parted = _ -> true;
+    }
+
     void heal() {
         parted = _ -> false;
     }

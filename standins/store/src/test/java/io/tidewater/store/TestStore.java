@@ -1,5 +1,10 @@
 package io.tidewater.store;
 
+import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.store.namespace.Query;
+import io.tidewater.store.namespace.BlobId;
+import java.util.HashSet;
+import java.util.Set;
 import static io.tidewater.testkit.Eventually.until;
 
 import io.tidewater.base.ClusterConfig;
@@ -89,14 +94,42 @@ final class TestStore implements AutoCloseable {
 
     /** Waits until the running nodes hold three copies of each object and nothing else, each where it belongs. */
     void awaitCopies(int objects) {
+        try (var namespace = new NamespaceClient(config)) {
         until(
                 "there are three copies of each object",
                 () -> objects() == objects
                         && isBalanced()
+                        && dropUnansweredUploads(namespace)
                         && running.keySet().stream()
                                         .mapToInt(node -> blobs(node).size())
                                         .sum()
                                 == 3 * objects);
+        }
+    }
+
+    /** An attempt that got no answer may have left bytes without a name, which the store rightly keeps for minutes. */
+    private boolean dropUnansweredUploads(NamespaceClient namespace) {
+        try {
+            for (int node : running.keySet()) {
+                List<Path> files = blobs(node);
+                    Query.Inspection settled =
+                            namespace.inspect(files.stream().map(TestStore::blobOf).toList(), null);
+                    Set<BlobId> known = new HashSet<>(settled.dead());
+                    settled.live().forEach(placement -> known.add(placement.object().blob()));
+                    for (Path file : files) {
+                        if (!known.contains(blobOf(file))) {
+                            Files.deleteIfExists(file);
+                        }
+                    }
+            }
+            return true;
+        } catch (IOException _) {
+            return false; // The voters are electing a leader.
+        }
+    }
+
+    private static BlobId blobOf(Path file) {
+        return BlobId.parse(file.getFileName().toString());
     }
 
     boolean isBalanced() {
