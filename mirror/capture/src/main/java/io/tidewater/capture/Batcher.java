@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import io.tidewater.table.schema.Value;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteOutput;
@@ -26,6 +27,11 @@ final class Batcher implements ChangeSink {
     /** All open transactions together hold at most this many batches' worth in memory. */
     private static final int OPEN_BATCHES = 2;
 
+    /** Tables' definitions wait in memory until their batch is published, so they end a batch far sooner than rows do. */
+    private static final long DEFINITION_BYTES = 2 << 20;
+
+    private static final int COLUMN_BYTES = 200;
+
     private final long batchBytes;
     private final Uploader uploader;
     private final Publisher publisher;
@@ -37,6 +43,7 @@ final class Batcher implements ChangeSink {
 
     private ChangeBuffer buffer;
     private final List<SchemaChange> schemaChanges = new ArrayList<>();
+    private long definitionBytes;
     private @Nullable Ending ending;
     private Position position = Position.ZERO;
 
@@ -104,12 +111,23 @@ final class Batcher implements ChangeSink {
             return;
         }
         changes.copyTo(buffer, commit);
-        schemaChanges.addAll(changes.schemaChanges(newPosition));
+        for (SchemaChange change : changes.schemaChanges(newPosition)) {
+            schemaChanges.add(change);
+            definitionBytes += change instanceof SchemaChange.Define define ? bytesOf(define.table()) : COLUMN_BYTES;
+        }
         spare = changes.recycle();
         ending = new Ending(commit, cursor.get());
-        if (buffer.weight() >= batchBytes) {
+        if (buffer.weight() >= batchBytes || definitionBytes >= DEFINITION_BYTES) {
             cut();
         }
+    }
+
+    private static long bytesOf(TableSchema table) {
+        return table.columns().stream()
+                .mapToLong(column -> column.initialDefault().orElse(null) instanceof Value.OfBytes(byte[] text)
+                        ? COLUMN_BYTES + text.length
+                        : COLUMN_BYTES)
+                .sum();
     }
 
     @Override
@@ -163,6 +181,7 @@ final class Batcher implements ChangeSink {
                     new Batch(ending.commit(), ending.cursor(), List.copyOf(schemaChanges), uploader.upload(buffer)));
             buffer = uploader.newBuffer();
             schemaChanges.clear();
+            definitionBytes = 0;
             ending = null;
         }
     }

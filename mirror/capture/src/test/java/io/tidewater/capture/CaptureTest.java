@@ -1,5 +1,8 @@
 package io.tidewater.capture;
 
+import io.tidewater.log.LogSlot;
+import io.tidewater.table.schema.Column;
+import java.util.stream.IntStream;
 import static io.tidewater.capture.PublishedLog.MIRROR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -369,6 +372,27 @@ class CaptureTest {
         });
 
         assertThatThrownBy(() -> run(worker, Duration.ofSeconds(5))).isSameAs(error);
+    }
+
+    /** Only so many batches may wait for the store, which bounds memory only if each is bounded. */
+    @Test
+    void definitionsOfWideTablesEndABatch() {
+        List<Column> columns = IntStream.rangeClosed(1, 1000)
+                .mapToObj(id -> new Column(id, "c" + id, TABLE.columns().getFirst().type(), false))
+                .toList();
+        for (int version = 1; version <= 40; version++) {
+            var wide = new TableSchema(1, version, "public", "wide", columns, List.of(1));
+            source.append(version, sink -> sink.defineTable(wide.version(), wide));
+            source.commit(version);
+        }
+
+        run(capture, Duration.ofSeconds(5));
+
+        List<Integer> definitions = Metalog.chain(store, environment, MIRROR).read(new LogSlot(1), 100).stream()
+                .map(entry -> MetalogEntry.decode(entry.payload()).schemaChanges().size())
+                .toList();
+        assertThat(definitions).allMatch(count -> count < 20);
+        assertThat(definitions.stream().mapToInt(count -> count).sum()).isEqualTo(40);
     }
 
     private static void createTable(ScriptedSource source) {
