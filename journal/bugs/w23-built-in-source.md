@@ -1,0 +1,11 @@
+# W23, in the built-in source: a widened default, and bad constants that no row used
+
+**Widened defaults.** After `real DEFAULT 0.1` became double precision, new rows got 0.10000000149. PostgreSQL keeps the default as written and fits it to the column at each use, while old rows keep what the real held.
+A `varchar` default with trailing spaces beyond its length is alike. A table now keeps such a default as written (`Table.writtenDefaults`, `Defaults`), only where that can matter.
+For a real column that an earlier release made, `0.1` and `'0.1'` can no longer be told apart, so widening it gets `0A000` unless the default is exact, as 0 and 0.5 are.
+
+**Unused constants.** `ON CONFLICT … SET v = 'x'`, `SET v = v * (2147483647 + 1)` and `SELECT 'x'::int` failed only if a row reached them. Constants are now worked out before any row is read.
+
+**Test.** The last lines of `same-as-postgres.sql`, which `PostgresDifferentialTest` runs on both. They fail on the old source. The refusal has no test.
+
+**Cost.** A constant beside a column is worked out once more for each statement. Source nodes of 0.3.0 cannot read a table that keeps a written default.
