@@ -1,6 +1,5 @@
 package io.tidewater.capture;
 
-import io.tidewater.table.schema.Value;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteOutput;
@@ -10,6 +9,7 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,8 +1,5 @@
 package io.tidewater.capture;
 
-import io.tidewater.log.LogSlot;
-import io.tidewater.table.schema.Column;
-import java.util.stream.IntStream;
 import static io.tidewater.capture.PublishedLog.MIRROR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,11 +8,13 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Position;
+import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -378,7 +378,8 @@ class CaptureTest {
     @Test
     void definitionsOfWideTablesEndABatch() {
         List<Column> columns = IntStream.rangeClosed(1, 1000)
-                .mapToObj(id -> new Column(id, "c" + id, TABLE.columns().getFirst().type(), false))
+                .mapToObj(id ->
+                        new Column(id, "c" + id, TABLE.columns().getFirst().type(), false))
                 .toList();
         for (int version = 1; version <= 40; version++) {
             var wide = new TableSchema(1, version, "public", "wide", columns, List.of(1));
@@ -389,7 +390,8 @@ class CaptureTest {
         run(capture, Duration.ofSeconds(5));
 
         List<Integer> definitions = Metalog.chain(store, environment, MIRROR).read(new LogSlot(1), 100).stream()
-                .map(entry -> MetalogEntry.decode(entry.payload()).schemaChanges().size())
+                .map(entry ->
+                        MetalogEntry.decode(entry.payload()).schemaChanges().size())
                 .toList();
         assertThat(definitions).allMatch(count -> count < 20);
         assertThat(definitions.stream().mapToInt(count -> count).sum()).isEqualTo(40);

@@ -1,8 +1,8 @@
 package io.tidewater.consensus;
 
-import com.google.common.collect.Comparators;
 import static io.tidewater.consensus.PeerChannels.await;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.tidewater.consensus;
 
-import java.util.Set;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;

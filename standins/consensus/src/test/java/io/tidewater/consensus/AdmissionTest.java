@@ -1,12 +1,11 @@
 package io.tidewater.consensus;
 
-import com.google.common.collect.Sets;
 import static io.tidewater.testkit.Eventually.until;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -26,7 +25,9 @@ class AdmissionTest {
             for (int places = 1; places <= 2; places++) {
                 RatisRun follower = group.replicas[group.after(longest, places)].run();
                 Set<Floor> floors = Sets.newIdentityHashSet();
-                until("it has learnt a floor again", () -> floors.add(follower.status().floor()) && floors.size() == 2);
+                until(
+                        "it has learnt a floor again",
+                        () -> floors.add(follower.status().floor()) && floors.size() == 2);
             }
 
             group.stop(longest);

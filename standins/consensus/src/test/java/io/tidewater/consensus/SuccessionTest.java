@@ -1,6 +1,5 @@
 package io.tidewater.consensus;
 
-import java.util.stream.Stream;
 import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.segmented.HungDisks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +70,8 @@ class SuccessionTest {
                     .forEach(member -> group.machines[member].cutOff = true);
 
             until("it has been asked several times", () -> group.machines[able].probes.get() >= 4 || group.leads(able));
-            assertThat(group.replicas).noneMatch(replica -> replica.run().succession().hasHandedOver());
+            assertThat(group.replicas)
+                    .noneMatch(replica -> replica.run().succession().hasHandedOver());
 
             group.machines[able].cutOff = false;
             until("the able one leads", () -> group.leader() == able);

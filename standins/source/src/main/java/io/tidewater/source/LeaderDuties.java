@@ -1,6 +1,5 @@
 package io.tidewater.source;
 
-import io.tidewater.table.metalog.MetalogEntry;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Node;
@@ -15,6 +14,7 @@ import io.tidewater.source.replica.Replica;
 import io.tidewater.source.txn.Bounds;
 import io.tidewater.source.txn.CommitLog;
 import io.tidewater.source.txn.TransactionManager;
+import io.tidewater.table.metalog.MetalogEntry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidewater.source;
 
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.base.Json;
 import io.tidewater.consensus.DamagedSnapshotException;
 import io.tidewater.consensus.Leadership;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.tidewater.source;
 
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -39,6 +38,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;

@@ -16,7 +16,8 @@ final class StoreProbe {
      */
     static void run(ObjectStore store) {
         for (ObjectInfo entry : store.list(Metalog.NAME + "/", "", 1)) {
-            store.get(entry.key()).ifPresent(bytes -> store.create(entry.key(), bytes).definite());
+            store.get(entry.key())
+                    .ifPresent(bytes -> store.create(entry.key(), bytes).definite());
         }
     }
 }

@@ -27,7 +27,9 @@ class CutOffLeaderTest {
 
             Eventually.until(
                     "another node leads",
-                    () -> source.leader().filter(leader -> !leader.equals(first)).isPresent());
+                    () -> source.leader()
+                            .filter(leader -> !leader.equals(first))
+                            .isPresent());
 
             Captured.assertEqualsSource(source);
         }

@@ -57,7 +57,8 @@ class SmallHeapTest {
     }
 
     private static void longKeyMoves(Sql sql) throws SQLException {
-        sql.run("CREATE TABLE moved (id int, name text DEFAULT '%s', PRIMARY KEY (id, name))".formatted("x".repeat(8000)));
+        sql.run("CREATE TABLE moved (id int, name text DEFAULT '%s', PRIMARY KEY (id, name))"
+                .formatted("x".repeat(8000)));
         sql.run("INSERT INTO moved VALUES " + joined(4000, "(%d)"::formatted, ","));
         for (int round = 0; round < 4; round++) {
             assertThat(sql.outcome("UPDATE moved SET id = id + 100000")).isEqualTo("4000");
@@ -66,7 +67,8 @@ class SmallHeapTest {
 
     private static void manyLargeTables(Sql sql) throws SQLException {
         String columns = joined(100, column -> "a%d text DEFAULT '%s'".formatted(column, "x".repeat(8000)), ",");
-        IntFunction<String> create = table -> sql.outcome("CREATE TABLE t%d (id int PRIMARY KEY, %s)".formatted(table, columns));
+        IntFunction<String> create =
+                table -> sql.outcome("CREATE TABLE t%d (id int PRIMARY KEY, %s)".formatted(table, columns));
         int refused = IntStream.range(0, 400)
                 .filter(table -> create.apply(table).equals("!53200"))
                 .findFirst()

@@ -28,9 +28,10 @@ class StoreContractTest extends ObjectStoreContract {
 
     @BeforeAll
     static void start(@TempDir Path directory) {
-        nodes = new TestStore(directory, 4, Map.of()).startAll();
+        nodes = new TestStore(directory, 4, Map.of());
         connection = nodes.client();
         client = new PatientClient(connection);
+        nodes.startAll();
     }
 
     @AfterAll

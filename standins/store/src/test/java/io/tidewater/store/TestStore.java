@@ -1,10 +1,5 @@
 package io.tidewater.store;
 
-import io.tidewater.store.namespace.NamespaceClient;
-import io.tidewater.store.namespace.Query;
-import io.tidewater.store.namespace.BlobId;
-import java.util.HashSet;
-import java.util.Set;
 import static io.tidewater.testkit.Eventually.until;
 
 import io.tidewater.base.ClusterConfig;
@@ -16,6 +11,9 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.S3Location;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.store.namespace.BlobId;
+import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.store.namespace.Query;
 import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.TestNodes;
 import java.io.File;
@@ -25,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,15 +95,15 @@ final class TestStore implements AutoCloseable {
     /** Waits until the running nodes hold three copies of each object and nothing else, each where it belongs. */
     void awaitCopies(int objects) {
         try (var namespace = new NamespaceClient(config)) {
-        until(
-                "there are three copies of each object",
-                () -> objects() == objects
-                        && isBalanced()
-                        && dropUnansweredUploads(namespace)
-                        && running.keySet().stream()
-                                        .mapToInt(node -> blobs(node).size())
-                                        .sum()
-                                == 3 * objects);
+            until(
+                    "there are three copies of each object",
+                    () -> objects() == objects
+                            && isBalanced()
+                            && dropUnansweredUploads(namespace)
+                            && running.keySet().stream()
+                                            .mapToInt(node -> blobs(node).size())
+                                            .sum()
+                                    == 3 * objects);
         }
     }
 
@@ -112,15 +112,15 @@ final class TestStore implements AutoCloseable {
         try {
             for (int node : running.keySet()) {
                 List<Path> files = blobs(node);
-                    Query.Inspection settled =
-                            namespace.inspect(files.stream().map(TestStore::blobOf).toList(), null);
-                    Set<BlobId> known = new HashSet<>(settled.dead());
-                    settled.live().forEach(placement -> known.add(placement.object().blob()));
-                    for (Path file : files) {
-                        if (!known.contains(blobOf(file))) {
-                            Files.deleteIfExists(file);
-                        }
+                Query.Inspection settled =
+                        namespace.inspect(files.stream().map(TestStore::blobOf).toList(), null);
+                Set<BlobId> known = new HashSet<>(settled.dead());
+                settled.live().forEach(placement -> known.add(placement.object().blob()));
+                for (Path file : files) {
+                    if (!known.contains(blobOf(file))) {
+                        Files.deleteIfExists(file);
                     }
+                }
             }
             return true;
         } catch (IOException _) {

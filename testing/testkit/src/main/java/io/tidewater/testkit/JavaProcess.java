@@ -6,12 +6,14 @@ import java.util.List;
 public final class JavaProcess {
     private JavaProcess() {}
 
-    /** Its errors are part of its output. */
+    /** Its log and its errors are part of its output. */
     public static ProcessBuilder of(Class<?> main, String... arguments) {
         var process = new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-Xmx256m",
                 "-XX:TieredStopAtLevel=1",
+                "-Dlogback.configurationFile=" + System.getProperty("logback.configurationFile"),
+                "-Dtidewater.log=INFO",
                 "-cp",
                 System.getProperty("java.class.path"),
                 main.getName());

@@ -1,19 +1,19 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.server.Result;
-import java.util.ArrayList;
 import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgwire.server.Result;
 import io.tidewater.source.sql.Expression;
 import io.tidewater.source.sql.Expression.ColumnName;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.PgTypes;
 import io.tidewater.table.schema.Value;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

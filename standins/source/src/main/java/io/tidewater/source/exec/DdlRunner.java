@@ -1,7 +1,5 @@
 package io.tidewater.source.exec;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.server.Client;
@@ -21,7 +19,9 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;

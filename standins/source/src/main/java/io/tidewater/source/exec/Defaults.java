@@ -1,18 +1,17 @@
 package io.tidewater.source.exec;
 
-import org.jspecify.annotations.Nullable;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.table.schema.ColumnType.Kind;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.Value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
 import io.tidewater.source.schema.Table;
-import java.math.BigDecimal;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType.Kind;
+import io.tidewater.table.schema.Value;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL keeps a default as it was written, and fits it to its column at each use. So after {@code real DEFAULT 0.1}
@@ -49,7 +48,8 @@ final class Defaults {
 
     /** Whether the default is a real that differs from the shortest decimal that gives it. */
     private static boolean isRounded(Column column) {
-        if (column.type().kind() == Kind.REAL && column.initialDefault().orElse(null) instanceof Value.OfLong(long bits)) {
+        if (column.type().kind() == Kind.REAL
+                && column.initialDefault().orElse(null) instanceof Value.OfLong(long bits)) {
             double real = Double.longBitsToDouble(bits);
             return Double.compare(real, Double.parseDouble(Float.toString((float) real))) != 0;
         }

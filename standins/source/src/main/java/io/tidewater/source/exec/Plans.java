@@ -32,7 +32,9 @@ public final class Plans {
 
     private final Cache<Key, Bound> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_SQL_CHARS)
-            .weigher((Key key, Bound bound) -> key.sql().length() + 100 + CHARS_FOR_EACH_COLUMN * bound.table().columns().size())
+            .weigher((Key key, Bound bound) -> key.sql().length()
+                    + 100
+                    + CHARS_FOR_EACH_COLUMN * bound.table().columns().size())
             .executor(Runnable::run)
             .build();
 

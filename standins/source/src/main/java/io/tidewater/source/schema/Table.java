@@ -1,18 +1,18 @@
 package io.tidewater.source.schema;
 
-import io.tidewater.table.schema.Value;
-import com.google.common.collect.Maps;
-import com.google.common.collect.ImmutableMap;
-import java.util.Map;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tidewater.source.storage.KeyRange;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A table and where its rows are. No DDL rewrites rows: each row names the layout that it was written in.
@@ -26,8 +26,9 @@ public record Table(
         TableSchema schema,
         int storageId,
         List<List<Slot>> layouts,
+
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-                Map<Integer, String> writtenDefaults) {
+        Map<Integer, String> writtenDefaults) {
     private static final int TABLE_BYTES = 300;
     private static final int COLUMN_BYTES = 150;
     private static final int SLOT_BYTES = 40;
@@ -74,7 +75,8 @@ public record Table(
                                 .addAll(layouts)
                                 .add(layout)
                                 .build(),
-                ImmutableMap.copyOf(Maps.filterKeys(writtenDefaults, id -> newColumns.stream().anyMatch(column -> column.id() == id))));
+                ImmutableMap.copyOf(Maps.filterKeys(
+                        writtenDefaults, id -> newColumns.stream().anyMatch(column -> column.id() == id))));
     }
 
     /** Without the layouts that came and went since an earlier version, for changes between which no row was written. */

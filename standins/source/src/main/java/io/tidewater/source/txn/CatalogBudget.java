@@ -1,10 +1,10 @@
 package io.tidewater.source.txn;
 
-import org.jspecify.annotations.Nullable;
-import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
 import io.tidewater.source.schema.Catalog;
 import io.tidewater.source.schema.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that table definitions take. Every node holds all of them, and copies them whole into a snapshot.
@@ -29,7 +29,9 @@ final class CatalogBudget {
             long grown = Math.max(0, bytes(after) - bytes(before));
             long catalog = grown == 0
                     ? 0
-                    : committed.tables().values().stream().mapToLong(Table::bytes).sum();
+                    : committed.tables().values().stream()
+                            .mapToLong(Table::bytes)
+                            .sum();
             long version = logged.bytes();
             synchronized (CatalogBudget.this) {
                 if (grown > 0 && catalog + openGrowth + grown > limit) {

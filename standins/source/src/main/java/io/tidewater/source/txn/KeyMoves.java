@@ -1,6 +1,5 @@
 package io.tidewater.source.txn;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.tidewater.pgwire.PgException;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Where rows went whose key was updated lately. A statement that waited for such a row must follow it, as in PostgreSQL.
