@@ -38,7 +38,7 @@ final class KeyMoves {
         private volatile long position = Long.MAX_VALUE;
 
         void add(RowId from, RowId to) {
-            long size = OVERHEAD_BYTES + from.key().length + to.key().length;
+            long size = (long) OVERHEAD_BYTES + from.key().length + to.key().length;
             if (targets.size() < MAX_MOVES_PER_TRANSACTION && openBytes.get() + size <= maxBytes) {
                 openBytes.addAndGet(size);
                 bytes += size;
