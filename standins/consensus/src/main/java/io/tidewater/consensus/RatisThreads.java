@@ -1,7 +1,6 @@
 package io.tidewater.consensus;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -10,11 +9,14 @@ import org.apache.ratis.util.Daemon;
 
 /** The threads of one Ratis server. Ratis goes on without one that has died, so here that fails the run. */
 final class RatisThreads extends ThreadGroup {
-    /** Far longer than Ratis takes between changing its role and starting that role's thread. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    /**
+     * So many looks in a row take far longer than Ratis does between changing its role and starting that role's thread. They
+     * are counted and not timed, since a slow start or a pause proves nothing.
+     */
+    private static final int LOOKS = 100;
 
     private final Consumer<Throwable> onFailure;
-    private long electingAt = System.nanoTime();
+    private int looksWithoutElection;
 
     RatisThreads(String member, Consumer<Throwable> onFailure) {
         super(member);
@@ -34,8 +36,8 @@ final class RatisThreads extends ThreadGroup {
     /** An election that fails, as when a full disk cannot take its term, only ends its thread, and leaves a candidate for ever. */
     void requireElectionOfCandidate(RaftServer.Division member) throws IOException {
         if (!member.getInfo().isCandidate() || isElecting()) {
-            electingAt = System.nanoTime();
-        } else if (System.nanoTime() - electingAt > PATIENCE.toNanos()) {
+            looksWithoutElection = 0;
+        } else if (++looksWithoutElection >= LOOKS) {
             throw new IOException("Its election failed, perhaps because its disk is full");
         }
     }

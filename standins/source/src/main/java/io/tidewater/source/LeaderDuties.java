@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
+import io.tidewater.base.Threads;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.consensus.Leadership;
 import io.tidewater.objects.ObjectStore;
@@ -47,8 +48,13 @@ final class LeaderDuties implements CommitLog {
     private final Deputation deputation = new Deputation(System.nanoTime());
     private final RateLimiter slowReports = RateLimiter.create(0.2);
     private final CountDownLatch ended = new CountDownLatch(1);
-    private final Thread thread =
-            Thread.ofPlatform().daemon().name("source-leader").unstarted(this::run);
+    /** Its end gives up the term, so the node can outlive it. */
+    private final Thread thread = Thread.ofPlatform()
+            .daemon()
+            .name("source-leader")
+            .uncaughtExceptionHandler(Threads::taskFailed)
+            .unstarted(this::run);
+
     private volatile @Nullable TransactionManager transactionManager;
     private volatile @Nullable CaptureWorker capture;
     private Optional<MetalogEntry> lastPublished = Optional.empty();
