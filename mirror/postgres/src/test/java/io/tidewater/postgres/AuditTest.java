@@ -2,9 +2,16 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
+import io.tidewater.objects.CreateResult;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +91,66 @@ class AuditTest extends OnEachVersion {
                                 .anyMatch(table -> table.name().equals("renamed")));
 
         assertThat(MirrorRig.table(rig.assertMirrored(), "renamed").id()).isEqualTo(named);
+    }
+
+    @Test
+    void aTableThatTakesTooLongIsNamedAndTheOthersAreStillCompared() {
+        rig.sql(
+                "CREATE TABLE slow AS SELECT 1 AS n; CREATE TABLE vast AS SELECT 1 AS n",
+                "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        rig.holdCopy("slow", 0);
+        // Only the audit's connections have a time limit.
+        rig.unannounced("""
+                CREATE OR REPLACE FUNCTION %s.restriction(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN
+                  IF root = 'public.vast'::regclass AND current_setting('statement_timeout') <> '0' THEN RAISE query_canceled; END IF;
+                  RETURN NULL;
+                END $$""".formatted(Database.of(rig.config()).name()));
+
+        rig.awaitProblem("The audit cannot compare the rows of public.slow");
+        double compared = rig.report().gauge("audited_rows_total").orElseThrow();
+        Eventually.until(
+                "more rows are compared",
+                () -> rig.report().gauge("audited_rows_total").orElseThrow() > compared);
+    }
+
+    @Test
+    void afterAnUpgradeEveryRowIsComparedOnce() throws IOException {
+        rig.set("source.audit_interval", "1h");
+        for (String table : List.of("sound", "keyed", "bag")) {
+            rig.sql("CREATE TABLE %s (id int %s); INSERT INTO %1$s SELECT generate_series(1, %3$d)"
+                    .formatted(table, table.equals("bag") ? "" : "PRIMARY KEY", LARGE));
+        }
+        rig.start();
+        int sound = MirrorRig.table(rig.settled(), "sound").id();
+        rig.stopCapture();
+        rig.sql(
+                "UPDATE pg_publication SET pubdelete = false",
+                "DELETE FROM keyed WHERE id = 7; DELETE FROM bag WHERE id = 7",
+                "UPDATE pg_publication SET pubdelete = true");
+        ObjectNode old = Json.MAPPER.valueToTree(storedCatalog());
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(Json.bytes(old.retain("next_id", "tables", "database", "pending")));
+        }
+        rig.store.delete(catalogKey());
+        assertThat(rig.store.create(catalogKey(), bytes.toByteArray())).isInstanceOf(CreateResult.Created.class);
+        rig.expectRepairs();
+        rig.startCapture();
+
+        awaitRepairs(2);
+        assertThat(MirrorRig.table(rig.assertMirrored(), "sound").id()).isEqualTo(sound);
+        rig.stopCapture();
+        assertThat(storedCatalog().unproven()).contains(Set.of());
+    }
+
+    private String catalogKey() {
+        return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
+                .catalog();
+    }
+
+    private Catalog.Stored storedCatalog() {
+        return new CatalogStore(Environment.SYSTEM, rig.store).load(catalogKey());
     }
 
     @Test

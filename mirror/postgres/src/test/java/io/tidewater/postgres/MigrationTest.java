@@ -1,11 +1,13 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +81,8 @@ class MigrationTest extends OnEachVersion {
                 CREATE TABLE listed (id int PRIMARY KEY, s state[]); CREATE TABLE keyed (s state[] PRIMARY KEY);
                 CREATE TABLE sized (id int PRIMARY KEY, s size); CREATE TABLE bag (s size)""");
         rig.start();
+        rig.sql("INSERT INTO listed VALUES (0, '{sent}')"); // The stream resumes as text, which drops copies in hand.
+        rig.settled();
         try (Connection writer = rig.connect()) {
             writer.createStatement().execute("""
                     BEGIN; INSERT INTO listed VALUES (1, '{new}'); INSERT INTO keyed VALUES ('{new}');
@@ -111,6 +115,66 @@ class MigrationTest extends OnEachVersion {
         rig.sql("ALTER TABLE t ALTER c TYPE code USING c::code");
 
         rig.assertMirrored();
+    }
+
+    @Test
+    void valuesThatNameAnObjectFollowItsRenameOrDrop() {
+        rig.sql("""
+                CREATE SCHEMA s; CREATE TABLE s.a (); CREATE VIEW s.b AS SELECT; CREATE TYPE s.pair AS (r regclass);
+                CREATE TABLE t (id int PRIMARY KEY, r regclass, several regtype[], p s.pair); CREATE TABLE untouched (c regconfig);
+                INSERT INTO t VALUES (1, 's.a', '{s.a}', '(s.b)'); INSERT INTO untouched VALUES ('english')""");
+        rig.start();
+        int untouched = MirrorRig.table(rig.settled(), "untouched").id();
+        rig.sql("ALTER TABLE s.a RENAME TO c");
+        rig.assertMirrored();
+        rig.sql("DROP VIEW s.b");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "untouched").id()).isEqualTo(untouched);
+        rig.sql("ALTER SCHEMA s RENAME TO z");
+        rig.assertMirrored();
+    }
+
+    /** A prepared transaction has run its deferred triggers, so the other one commits between those and its commit. */
+    @Test
+    void aTypeThatChangesWhileAColumnIsGivenItIsFollowed() {
+        rig.sql("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        rig.sql(
+                "BEGIN; ALTER TABLE t ADD m mood DEFAULT 'sad'; PREPARE TRANSACTION 'column'",
+                "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+                "COMMIT PREPARED 'column'");
+        rig.assertMirrored();
+
+        rig.sql(
+                "ALTER TABLE t DROP m",
+                "BEGIN; ALTER TYPE mood RENAME VALUE 'blue' TO 'low'; PREPARE TRANSACTION 'label'",
+                "ALTER TABLE t ADD n mood DEFAULT 'blue'");
+        rig.sql("COMMIT PREPARED 'label'");
+        rig.assertMirrored();
+
+        rig.sql(
+                "CREATE TYPE size AS (w int, h int)",
+                "BEGIN; ALTER TABLE t ADD s size DEFAULT '(1,2)'; PREPARE TRANSACTION 'column'",
+                "ALTER TYPE size DROP ATTRIBUTE h",
+                "COMMIT PREPARED 'column'");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aColumnThatIsRewrittenWithEventTriggersOffIsReadAgain() {
+        assumeTrue(version >= 17, "Older versions lack the setting");
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1);
+                CREATE TABLE bag (id serial); INSERT INTO bag DEFAULT VALUES; ALTER TABLE bag ADD n int DEFAULT 1""");
+        rig.start();
+        int bag = MirrorRig.table(rig.settled(), "bag").id();
+        rig.sql(
+                "VACUUM FULL bag",
+                "DROP SEQUENCE bag_id_seq CASCADE",
+                "SET LOCAL event_triggers = off; ALTER TABLE t ALTER c TYPE int USING c * 100");
+
+        Eventually.until("the values are new", () -> rig.contents().get("t").equals(List.of("1|100")));
+        rig.sql("ALTER TABLE bag ADD m int");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "bag").id()).isEqualTo(bag);
     }
 
     @Test

@@ -14,21 +14,28 @@ import io.tidewater.postgres.stream.SlotReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies under traffic, and crashes of capture and of the database. */
 class RecoveryTest extends OnEachVersion {
+    private static final int FIRST_VALUE_OF_INSERT = 13;
+
     /** Many pages, with few rows. */
     private static final String WIDE_TABLE = """
             CREATE TABLE wide (id int PRIMARY KEY, n int) WITH (fillfactor = 10);
@@ -170,13 +177,54 @@ class RecoveryTest extends OnEachVersion {
     }
 
     @Test
-    void aLargeTransactionIsHandedOverHalfwayWithoutLossOrRepetition() {
+    void aLargeTransactionThatAddsAColumnIsMirroredWhole() {
         rig.sql("CREATE TABLE history (id int, n int)");
         rig.set("source.catch_up_backlog", "30MB");
         rig.start();
         rig.sql(
                 "INSERT INTO history SELECT i, 0 FROM generate_series(1, 300000) i; ALTER TABLE history ADD m int; INSERT INTO history VALUES (0, 1, 2)");
         rig.assertDigestsMatch();
+    }
+
+    /** Its log is under the limit, so only its messages start the catch-up. They are too many for the queue to hold. */
+    @Test
+    void aLargeTransactionIsHandedOverHalfwayWithoutLossOrRepetition() throws Exception {
+        int rows = 60_000;
+        rig.sql("CREATE TABLE history (id int, note text)");
+        rig.set("source.catch_up_backlog", "12MB");
+        rig.start();
+        rig.stopCapture();
+        long from;
+        try (Link link = Database.of(rig.config()).connect()) {
+            from = Slot.createAnew(link);
+        }
+        rig.sql("INSERT INTO history SELECT i, repeat('x', 2500) FROM generate_series(1, %d) i".formatted(rows));
+        assertThat(rig.endOfLog() - from).isLessThan(12 << 20);
+
+        List<Integer> ids = new ArrayList<>();
+        var committed = new AtomicBoolean();
+        ObjIntConsumer<byte[]> take = (message, offset) -> {
+            if (message[offset] == 'I') {
+                ids.add(ByteBuffer.wrap(message).getInt(offset + FIRST_VALUE_OF_INSERT));
+            }
+            committed.set(message[offset] == 'C' && !ids.isEmpty());
+        };
+        try (var reader = new SlotReader(rig.config(), from, true)) {
+            reader.streamAfter(Long.MAX_VALUE);
+            reader.start();
+            Eventually.until("a quarter has come", () -> {
+                reader.queue().poll(Duration.ZERO, take);
+                return ids.size() >= rows / 4;
+            });
+            Environment.SYSTEM.sleep(Duration.ofMillis(600)); // The stream asks twice a second whether it is behind.
+            Eventually.until("the commit has come", () -> {
+                while (!committed.get() && reader.queue().poll(Duration.ZERO, take) > 0) {}
+                return committed.get();
+            });
+            assertThat(reader.catchUps()).isPositive();
+            assertThat(reader.failedCatchUps()).isZero();
+        }
+        assertThat(ids).isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
     }
 
     /** Nothing holds the slot while capture changes over from a catch-up, and PostgreSQL would skip ahead in silence. */

@@ -63,6 +63,7 @@ public final class Auditor implements AutoCloseable {
     private final Mirror mirror;
     private final Duration interval;
     private final Links links;
+    private final Recheck recheck;
     private final LongAdder comparedRows = new LongAdder();
     private final LongAdder repairs = new LongAdder();
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
@@ -80,6 +81,7 @@ public final class Auditor implements AutoCloseable {
     private volatile List<String> status = List.of();
 
     // Of the background thread.
+    private final Misses misses = new Misses();
     private final CatalogCheck catalogCheck = new CatalogCheck();
     private final RowCheck rowCheck;
     private @Nullable Connections connections;
@@ -93,7 +95,8 @@ public final class Auditor implements AutoCloseable {
         this.mirror = mirror;
         this.interval = config.get(Settings.SOURCE_AUDIT_INTERVAL);
         this.links = new Links(Database.of(config));
-        this.rowCheck = new RowCheck(mirror, requests, comparedRows);
+        this.recheck = new Recheck(config, catalog, requests, mirror);
+        this.rowCheck = new RowCheck(mirror, requests, comparedRows, misses);
         this.dueNanos =
                 System.nanoTime() + Comparators.min(interval, CATALOG_INTERVAL).toNanos();
         this.rowsDueNanos = System.nanoTime() + interval.toNanos();
@@ -114,6 +117,7 @@ public final class Auditor implements AutoCloseable {
                 result.ifPresent(this::judge);
             }
         }
+        recheck.step(table -> repair(table, "its rows"));
         if (repairing
                 .keySet()
                 .removeIf(oid -> catalog.find(oid).filter(catalog::isPending).isEmpty())) {
@@ -143,16 +147,20 @@ public final class Auditor implements AutoCloseable {
             }
             requests.announce(finding.oid());
             if (table != null && finding.damage().isPresent() && !catalog.isPending(table)) {
-                String sentence =
-                        "The audit found that %s differs from the source in %s. It is not served until it has been copied again."
-                                .formatted(table.source(), finding.damage().get());
-                LOG.warn("{}", sentence);
-                repairs.increment();
-                repairing.put(finding.oid(), sentence);
-                status = List.copyOf(repairing.values());
-                catalog.copyAgain(table, "the audit found a difference");
+                repair(table, finding.damage().get());
             }
         }
+    }
+
+    private void repair(MirroredTable table, String damage) {
+        String sentence =
+                "The audit found that %s differs from the source in %s. It is not served until it has been copied again."
+                        .formatted(table.source(), damage);
+        LOG.warn("{}", sentence);
+        repairs.increment();
+        repairing.put(table.source().oid(), sentence);
+        status = List.copyOf(repairing.values());
+        catalog.copyAgain(table, "the audit found a difference");
     }
 
     /** A failure here must not stop capture. */
@@ -219,9 +227,9 @@ public final class Auditor implements AutoCloseable {
         }
     }
 
-    /** A sentence on each table that is being repaired. Any thread may ask this and the counts. */
+    /** A sentence on each table that is being repaired or cannot be compared. Any thread may ask this and the counts. */
     public List<String> status() {
-        return status;
+        return Stream.concat(status.stream(), misses.sentences().stream()).toList();
     }
 
     public long comparedRows() {
@@ -236,5 +244,6 @@ public final class Auditor implements AutoCloseable {
     public void close() {
         thread.shutdownNow();
         links.close();
+        recheck.close();
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.postgres.audit;
 
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.SourceTable;
 import java.util.ArrayList;
@@ -10,9 +11,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares the source's catalog with the mirror's, a few tables at a time. */
 final class CatalogCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogCheck.class);
     private static final int TABLES_AT_A_TIME = 10;
 
     private long checkedThrough;
@@ -37,7 +41,12 @@ final class CatalogCheck {
                             oid, table, table.flatMap(it -> now.flatMap(source -> damage(it.source(), source)))));
                 }
             } catch (DatabaseException e) {
-                if (!e.isLockFailure()) {
+                if (OwnerSession.isTimeout(e)) {
+                    LOG.warn(
+                            "The audit goes on without the description of the table with the oid {}. {}",
+                            oid,
+                            e.getMessage());
+                } else if (!e.isLockFailure()) {
                     throw e;
                 }
             }

@@ -12,6 +12,7 @@ import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.Writers;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.UnfitValueException;
+import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Compares {@link Sample}s of a few tables at a time, going round all of them. */
 final class RowCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RowCheck.class);
+    private static final String TOO_SLOW = "PostgreSQL takes too long to read a sample.";
     private static final int TABLES_AT_A_TIME = 8;
     private static final Duration WRITER_POLL = Duration.ofMillis(50);
     private static final int WRITER_POLLS = 20;
@@ -41,11 +44,13 @@ final class RowCheck {
     private final Copier.Requests requests;
     private final RandomGenerator random = RandomGenerator.getDefault();
     private final LongAdder comparedRows;
+    private final Misses misses;
     private long checkedThrough;
     private long deadlineNanos;
     private long waitedNanos;
 
-    RowCheck(Auditor.Mirror mirror, Copier.Requests requests, LongAdder comparedRows) {
+    RowCheck(Auditor.Mirror mirror, Copier.Requests requests, LongAdder comparedRows, Misses misses) {
+        this.misses = misses;
         this.mirror = mirror;
         this.requests = requests;
         this.comparedRows = comparedRows;
@@ -59,6 +64,7 @@ final class RowCheck {
     /** @param tables by oid, those that can be read at the position */
     List<Finding> next(Link link, OwnerSession session, NavigableMap<Long, MirroredTable> tables, long position) {
         waitedNanos = 0;
+        misses.keepOnly(tables.values().stream().map(MirroredTable::id).collect(Collectors.toSet()));
         List<MirroredTable> due = Stream.concat(
                         tables.tailMap(checkedThrough, false).values().stream(),
                         tables.headMap(checkedThrough, true).values().stream())
@@ -94,6 +100,7 @@ final class RowCheck {
                                 sample.table.source().oid(), Optional.of(sample.table), Optional.of("its rows")));
                     }
                     comparedRows.add(sample.rows());
+                    misses.compared(sample.table);
                 })));
         return findings;
     }
@@ -124,10 +131,16 @@ final class RowCheck {
         deadlineNanos = System.nanoTime() + SCAN_BUDGET.toNanos();
         try {
             work.run();
+        } catch (OwnerSession.TimedOut _) {
+            misses.missed(table, TOO_SLOW);
+        } catch (ReadException e) {
+            misses.missed(table, "In the mirror: " + e.getMessage());
         } catch (TableChanged | OwnerSession.Refused | UnfitValueException | OverBudget e) {
             LOG.debug("{} is not compared this time", table.source(), e);
         } catch (DatabaseException e) {
-            if (!e.isLockFailure() && !e.isUnconvertibleText()) {
+            if (OwnerSession.isTimeout(e)) {
+                misses.missed(table, TOO_SLOW);
+            } else if (!e.isLockFailure() && !e.isUnconvertibleText()) {
                 throw e;
             }
         }

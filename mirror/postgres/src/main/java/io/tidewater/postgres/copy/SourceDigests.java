@@ -7,6 +7,7 @@ import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SourceSnapshot;
@@ -45,9 +46,13 @@ public final class SourceDigests implements AutoCloseable {
 
     /** Waits for the transactions that are now writing to end. Only a new slot ties a snapshot to a place. */
     public static SourceDigests take(ClusterConfig config) {
-        Database database = Database.of(config);
-        Link link = database.connect();
-        try (Link replication = database.connectForReplication(Map.of())) {
+        return take(config, new Links(Database.of(config)));
+    }
+
+    /** @param links closing them from another thread ends the wait */
+    public static SourceDigests take(ClusterConfig config, Links links) {
+        Link link = links.connect();
+        try (Link replication = links.connectForReplication(Map.of())) {
             String slot = "@mirror@_verify_" + link.number("SELECT pg_backend_pid()");
             List<String> created = replication.one(
                     "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
@@ -83,6 +88,13 @@ public final class SourceDigests implements AutoCloseable {
             }
         }
         return digests;
+    }
+
+    /** Of one table, over one further connection. Once the snapshot's own is closed, it fails at the next piece. */
+    public RowDigest digest(MirroredTable table) {
+        try (var readers = new Readers(Database.of(config), 1)) {
+            return digest(readers, table);
+        }
     }
 
     private RowDigest digest(Readers readers, MirroredTable table) {

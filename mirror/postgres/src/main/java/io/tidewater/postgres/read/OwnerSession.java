@@ -2,6 +2,7 @@ package io.tidewater.postgres.read;
 
 import io.tidewater.base.UserError;
 import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
@@ -31,8 +32,14 @@ public final class OwnerSession implements AutoCloseable {
     private static final Set<String> MISSING_NAMES = Set.of("42P01", "42703", "3F000");
 
     /** A query of this table failed, as its owner's functions can make it. Others can still be read. */
-    public static final class Refused extends UserError {
+    public static sealed class Refused extends UserError {
         Refused(String reason) {
+            super(reason);
+        }
+    }
+
+    public static final class TimedOut extends Refused {
+        private TimedOut(String reason) {
             super(reason);
         }
     }
@@ -138,10 +145,18 @@ public final class OwnerSession implements AutoCloseable {
                     && MISSING_NAMES.contains(String.valueOf(cause.getSQLState()))) {
                 throw new TableChanged();
             }
+            if (isTimeout(e)) {
+                throw new TimedOut(String.valueOf(e.getMessage()));
+            }
             throw e.isLockFailure() || e.isUnconvertibleText() ? e : new Refused(String.valueOf(e.getMessage()));
         } finally {
             link.run("ROLLBACK"); // If the connection is lost, this says so instead.
         }
+    }
+
+    public static boolean isTimeout(DatabaseException e) {
+        return e.getCause() instanceof SQLException cause
+                && SqlState.QUERY_CANCELED.code().equals(cause.getSQLState());
     }
 
     private Access accessTo(Leaf leaf) {

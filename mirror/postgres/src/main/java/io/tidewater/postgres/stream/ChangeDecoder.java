@@ -155,6 +155,7 @@ public final class ChangeDecoder {
         }
         switch (logged.notice()) {
             case Notice.Described described -> upkeep.describe(described);
+            case Notice.Renamed renamed -> upkeep.renamed(renamed);
             case Notice.Rewritten(long oid) -> {
                 upkeep.settle();
                 catalog.rowsChanged(oid, "its rows changed without row events");

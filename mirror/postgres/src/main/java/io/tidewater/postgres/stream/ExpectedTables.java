@@ -6,6 +6,7 @@ import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.UnfitValueException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +146,11 @@ final class ExpectedTables {
             case Notice.Rewritten(long oid) -> expect(lookUp(oid), Optional.empty());
             case Notice.Recomputed recomputed -> expect(lookUp(recomputed.oid()), Optional.empty());
             case Notice.Dropped(long oid) -> expect(lookUp(oid), Optional.empty());
+            case Notice.Renamed renamed ->
+                catalog.withSpellings().stream()
+                        .filter(table ->
+                                !Collections.disjoint(table.source().spellings().keySet(), renamed.types()))
+                        .forEach(table -> expect(table, Optional.empty()));
             case Notice.Doubted _,
                     Notice.Learned _,
                     Notice.View _,

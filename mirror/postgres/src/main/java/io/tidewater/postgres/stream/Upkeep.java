@@ -14,6 +14,7 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 public final class Upkeep {
     private final Catalog catalog;
     private final StoredRows stored;
+    private final Respellings respellings = new Respellings();
 
     /** By id, the tables that this transaction has altered, as it found them. */
     private final Map<Integer, MirroredTable> asFound = new HashMap<>();
@@ -86,6 +88,19 @@ public final class Upkeep {
                         .addAll(notice.columns()));
     }
 
+    void renamed(Notice.Renamed notice) {
+        respellings.respelled(notice.spellings());
+        for (MirroredTable table : catalog.withSpellings()) {
+            Set<Integer> columns = table.source().columns().stream()
+                    .filter(column -> !Collections.disjoint(column.spelledBy(), notice.types()))
+                    .map(SourceColumn::number)
+                    .collect(Collectors.toSet());
+            if (!columns.isEmpty()) {
+                catalog.refill(table, columns, "an object that its values may name was renamed or dropped");
+            }
+        }
+    }
+
     private void settleDescriptions() {
         settleDrops();
         if (!keyless.isEmpty()) {
@@ -99,6 +114,9 @@ public final class Upkeep {
     /** Comes before each commit. */
     public void endTransaction() {
         settle();
+        respellings
+                .staleTables(catalog)
+                .forEach(table -> catalog.copyAgain(table, "its description missed a change of a type"));
         asFound.clear();
         writtenLeaves.clear();
         emptiedLeaves.clear();
@@ -123,6 +141,7 @@ public final class Upkeep {
 
     void describe(Notice.Described notice) {
         settleDrops();
+        respellings.described(notice.oid());
         keyless.remove(notice.oid());
         SourceTable before = known(notice).map(MirroredTable::source).orElse(null);
         SourceTable now = notice.table().orElse(null);
@@ -167,7 +186,8 @@ public final class Upkeep {
                 notice.table(),
                 notice.defaults(),
                 Sets.union(notice.emptyLeaves(), filled),
-                notice.locked()));
+                notice.locked(),
+                notice.rewrittenEarlier()));
         writtenLeaves.addAll(filled);
         before.ifPresent(old -> followValues(old, notice));
         known(notice)
@@ -186,7 +206,10 @@ public final class Upkeep {
         boolean isEmpty = !catalog.isPending(table)
                 && notice.emptyLeaves().containsAll(table.source().leaves());
         Set<SourceColumn> wrong = table.source().columns().stream()
-                .filter(column -> !isEmpty && rewritten.contains(column.name()))
+                .filter(column -> rewritten.contains(column.name())
+                        || (notice.rewrittenEarlier().contains(column.number())
+                                && before.source().isOlderThan(column)))
+                .filter(_ -> !isEmpty)
                 .collect(Collectors.toCollection(HashSet::new));
         Set<SourceColumn> respelled = before.labels().affected(before.source(), table.source());
         if (!respelled.isEmpty() && !(wrong.isEmpty() && relabel(before, table, respelled))) {

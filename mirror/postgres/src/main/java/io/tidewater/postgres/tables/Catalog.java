@@ -35,16 +35,21 @@ import org.slf4j.LoggerFactory;
 public final class Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
-    /** What is kept in the store. */
+    /**
+     * What is kept in the store.
+     *
+     * @param unproven absent up to version 0.3.0, which could lose changes, so that it means every table
+     */
     public record Stored(
             int nextId,
             List<MirroredTable> tables,
             Attributes database,
             Optional<Set<Integer>> pending,
             List<Absentees.Absentee> absentees,
-            Set<String> formerNames) {
-        public static final Stored EMPTY =
-                new Stored(1, List.of(), Attributes.NONE, Optional.of(Set.of()), List.of(), Set.of());
+            Set<String> formerNames,
+            Optional<Set<Integer>> unproven) {
+        public static final Stored EMPTY = new Stored(
+                1, List.of(), Attributes.NONE, Optional.of(Set.of()), List.of(), Set.of(), Optional.of(Set.of()));
 
         public Stored {
             absentees = Objects.requireNonNullElse(absentees, List.of());
@@ -62,7 +67,8 @@ public final class Catalog {
                             .map(MirroredTable::id)
                             .collect(Collectors.toSet()))),
                     absentees,
-                    formerNames);
+                    formerNames,
+                    unproven);
         }
 
         public boolean isPending(MirroredTable table) {
@@ -79,6 +85,7 @@ public final class Catalog {
 
     private final FormerNames formerNames;
     private final Set<Integer> pending = new HashSet<>();
+    private final Set<Integer> unproven = new HashSet<>();
     private final NavigableMap<Integer, MirroredTable> unfinished = new TreeMap<>();
 
     /** The ids under which open transactions have passed on rows of the tables that they create. */
@@ -96,6 +103,8 @@ public final class Catalog {
         this.nextId = stored.nextId();
         this.formerNames = new FormerNames(stored.formerNames());
         stored.tables().forEach(table -> put(table, stored.isPending(table)));
+        stored.unproven()
+                .ifPresentOrElse(unproven::addAll, () -> stored.tables().forEach(table -> unproven.add(table.id())));
     }
 
     public Stored stored() {
@@ -105,7 +114,8 @@ public final class Catalog {
                 database,
                 Optional.of(Set.copyOf(pending)),
                 absentees.stored(),
-                formerNames.stored());
+                formerNames.stored(),
+                Optional.of(Set.copyOf(unproven)));
     }
 
     public Attributes database() {
@@ -170,6 +180,20 @@ public final class Catalog {
 
     public boolean isPending(MirroredTable table) {
         return pending.contains(table.id());
+    }
+
+    /** The tables that have rows from a version that could lose changes, and have not been compared with the source since. */
+    public List<MirroredTable> unproven() {
+        return unproven.isEmpty()
+                ? List.of()
+                : byOid.values().stream()
+                        .filter(table -> unproven.contains(table.id()))
+                        .toList();
+    }
+
+    public void markProven(MirroredTable table) {
+        unproven.remove(table.id());
+        revision++;
     }
 
     public void markCopied(MirroredTable table) {
@@ -283,6 +307,12 @@ public final class Catalog {
         return table != null;
     }
 
+    public List<MirroredTable> withSpellings() {
+        return byOid.values().stream()
+                .filter(table -> !table.source().spellings().isEmpty())
+                .toList();
+    }
+
     public List<MirroredTable> withPartitionsAmong(Set<Long> oids) {
         return byOid.values().stream()
                 .filter(table -> !table.source().without(oids).equals(table.source()))
@@ -357,6 +387,7 @@ public final class Catalog {
     private void drop(MirroredTable table) {
         remove(table);
         formerNames.add(table.source());
+        unproven.remove(table.id());
         mirrorWriter.drop(table);
     }
 

@@ -144,8 +144,9 @@ public final class MirrorWriter {
         sink.drain();
     }
 
+    /** The id may be zero: PostgreSQL logs the truncation of a table without partitions under none, and may stream that. */
     public Early early(int transactionId) {
-        return new Early(Integer.toUnsignedLong(transactionId));
+        return new Early(TRANSACTION + 1 + Integer.toUnsignedLong(transactionId));
     }
 
     /** The rows of a transaction that is still open. Capture stores them in chunks, while other commits pass. */

@@ -16,6 +16,7 @@ import java.util.Set;
     @JsonSubTypes.Type(value = Notice.Rewritten.class, name = "rewritten"),
     @JsonSubTypes.Type(value = Notice.Recomputed.class, name = "recomputed"),
     @JsonSubTypes.Type(value = Notice.Doubted.class, name = "doubted"),
+    @JsonSubTypes.Type(value = Notice.Renamed.class, name = "renamed"),
     @JsonSubTypes.Type(value = Notice.Dropped.class, name = "dropped"),
     @JsonSubTypes.Type(value = Notice.Learned.class, name = "learned"),
     @JsonSubTypes.Type(value = Notice.View.class, name = "view"),
@@ -29,20 +30,23 @@ public sealed interface Notice {
      * @param defaults by column name, what rows that are older than the column show
      * @param emptyLeaves those known to hold no rows here
      * @param locked for a partitioned table, the relations that no other transaction can attach or detach meanwhile
+     * @param rewrittenEarlier the numbers of the columns that an earlier transaction may have given new values
      */
     record Described(
             long oid,
             Optional<SourceTable> table,
             Map<String, String> defaults,
             Set<Long> emptyLeaves,
-            Set<Long> locked)
+            Set<Long> locked,
+            Set<Integer> rewrittenEarlier)
             implements Notice {
         public Described {
             locked = Objects.requireNonNullElse(locked, Set.of());
+            rewrittenEarlier = Objects.requireNonNullElse(rewrittenEarlier, Set.of());
         }
 
         public Described of(SourceTable other) {
-            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked);
+            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, rewrittenEarlier);
         }
     }
 
@@ -54,6 +58,14 @@ public sealed interface Notice {
 
     /** A transaction that may not see the newest catalog has changed the table, so it should be described afresh. */
     record Doubted(long oid) implements Notice {}
+
+    /**
+     * Objects were renamed or dropped, or a composite type has other fields.
+     *
+     * @param types those whose values may name one of them, such as {@code regclass}
+     * @param spellings the {@link SourceTable#spellings} that are new with that
+     */
+    record Renamed(Set<Long> types, Map<Long, String> spellings) implements Notice {}
 
     /** A table or partition is gone. */
     record Dropped(long oid) implements Notice {}

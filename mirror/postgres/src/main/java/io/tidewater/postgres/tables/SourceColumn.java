@@ -14,6 +14,7 @@ import java.util.Set;
  * @param number PostgreSQL's, which is also the column's id in the mirror
  * @param spelledBy the keys of those among its table's spellings that its values print by
  * @param type the declared type, or the one under it if that is a domain
+ * @param stamp the transaction that last wrote its definition, where a session can switch event triggers off; or else zero
  */
 public record SourceColumn(
         int number,
@@ -25,7 +26,8 @@ public record SourceColumn(
         int typmod,
         String typeName,
         Set<Long> spelledBy,
-        Attributes attributes) {
+        Attributes attributes,
+        long stamp) {
     public SourceColumn {
         spelledBy = Objects.requireNonNullElse(spelledBy, Set.of());
     }

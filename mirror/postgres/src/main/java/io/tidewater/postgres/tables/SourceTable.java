@@ -73,6 +73,14 @@ public record SourceTable(
                 .allMatch(number -> column(number).filter(SourceColumn::notNull).isPresent());
     }
 
+    /** Whether the column's definition is known to have been written since this description. */
+    public boolean isOlderThan(SourceColumn later) {
+        return columns.stream().anyMatch(column -> column.stamp() != 0)
+                && column(later.number())
+                        .filter(column -> column.stamp() == later.stamp())
+                        .isEmpty();
+    }
+
     boolean hasNameOf(SourceTable other) {
         return namespace.equals(other.namespace) && name.equals(other.name);
     }

@@ -35,6 +35,7 @@ SET
 DECLARE
   leaves oid[];
   shape json;
+  own xid[] := @mirror@.own_transactions();
 BEGIN
   IF @mirror@.obstacle(root) IS NULL THEN
     -- So that a description cannot commit after a newer one.
@@ -54,12 +55,43 @@ BEGIN
   PERFORM @mirror@.emit(json_build_object('kind', 'described', 'oid', root::bigint, 'table', shape,
     'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
+    -- A change of type writes the column's definition, its default and the table's file together. No trigger may have seen it.
+    'rewritten_earlier', ARRAY(SELECT attnum FROM pg_attribute a WHERE attrelid = root AND attnum > 0
+      AND CASE WHEN a.xmin = (SELECT c.xmin FROM pg_class c WHERE c.oid = leaves[1]) THEN NOT a.xmin = ANY (own) END
+      AND NOT EXISTS (SELECT FROM pg_attrdef d WHERE adrelid = root AND adnum = attnum AND NOT d.xmin = a.xmin)),
     'locked', CASE WHEN leaves <> ARRAY[root] THEN ARRAY(SELECT DISTINCT relation::bigint FROM pg_locks
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')) END,
     -- Only under an exclusive lock is a table sure to be still empty at the commit.
     'empty_leaves', ARRAY(SELECT relation::bigint FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid()
       AND CASE WHEN mode = 'AccessExclusiveLock' AND relation = ANY (leaves)
         THEN pg_relation_size(relation) = 0 AND @mirror@.is_published(relation) END)));
+END $$;
+
+-- Tells of a command that may have changed how stored values print: an enum's label, a composite's fields, or the object of a regclass or the like.
+CREATE OR REPLACE FUNCTION @mirror@.announce_renames (event text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  catalogs regclass[];
+  spellings json;
+  types bigint[];
+BEGIN
+  IF event = 'sql_drop' THEN
+    catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_dropped_objects()
+      WHERE NOT is_temporary AND objsubid = 0 AND (original OR normal OR classid = 'pg_class'::regclass));
+  ELSIF statement ~* 'rename|schema|attribute|SQL function' THEN
+    catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_ddl_commands() WHERE objsubid = 0 AND schema_name IS DISTINCT FROM 'pg_temp');
+    spellings := (SELECT json_object_agg(id, spelling) FROM pg_event_trigger_ddl_commands(), LATERAL (
+      SELECT oid, enumlabel::text FROM pg_enum WHERE classid = 'pg_type'::regclass AND enumtypid = objid AND xmin = ANY (@mirror@.own_transactions())
+      UNION ALL SELECT oid, @mirror@.spellings(ARRAY[reltype]) ->> oid::text FROM pg_class
+      WHERE classid = 'pg_class'::regclass AND oid = objid AND relkind = 'c') changed(id, spelling) WHERE spelling IS NOT NULL);
+  END IF;
+  types := ARRAY(SELECT type::regtype::oid FROM (VALUES
+      ('regclass', '{pg_class,pg_constraint}'::regclass[]), ('regtype', '{pg_type,pg_class}'), ('regnamespace', '{}'),
+      ('regproc', '{pg_proc}'), ('regprocedure', '{pg_proc,pg_type,pg_class}'), ('regoper', '{pg_operator}'), ('regoperator', '{pg_operator,pg_type,pg_class}'),
+      ('regcollation', '{pg_collation}'), ('regconfig', '{pg_ts_config}'), ('regdictionary', '{pg_ts_dict}')
+    ) naming(type, named) WHERE catalogs && (named || '{pg_namespace,pg_extension}'::regclass[]));
+  IF types <> '{}' AND @mirror@.message_prefix() IS NOT NULL THEN
+    PERFORM @mirror@.emit(json_build_object('kind', 'renamed', 'types', types, 'spellings', coalesce(spellings, '{}')));
+  END IF;
 END $$;
 
 -- The tables among these, the tables that inherit from them and those that they are partitions of.

@@ -172,6 +172,7 @@ BEGIN
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
+  IF event = 'sql_drop' OR starts_with(tag, 'ALTER') THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
   IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN
     -- Until the commit, others may give further tables this type, under its old labels.

@@ -1,4 +1,10 @@
 -- Tables and columns as capture learns of them.
+-- Whether DDL can change how a type's values print. Besides the database's own types, those that name objects can.
+CREATE OR REPLACE FUNCTION @mirror@.is_spelled (type oid) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT type >= 16384 OR type = ANY ('{regclass,regtype,regproc,regprocedure,regoper,regoperator,regnamespace,regcollation,regconfig,regdictionary,regrole,aclitem,
+    _regclass,_regtype,_regproc,_regprocedure,_regoper,_regoperator,_regnamespace,_regcollation,_regconfig,_regdictionary,_regrole,_aclitem}'::regtype[])
+$$;
+
 CREATE OR REPLACE FUNCTION @mirror@.describe_column (a pg_attribute) RETURNS json LANGUAGE plpgsql STABLE
 SET
   quote_all_identifiers = off
@@ -11,11 +17,13 @@ BEGIN RETURN (
     UNION ALL SELECT t.typbasetype, t.typtypmod FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype = 'd')
   SELECT json_build_object(
     'number', a.attnum, 'name', a.attname, 'not_null', a.attnotnull,
+    'stamp', CASE WHEN current_setting('server_version_num')::int >= 170000
+      THEN (SELECT xmin::text::bigint FROM pg_attribute WHERE attrelid = a.attrelid AND attnum = a.attnum) ELSE 0 END,
     -- 100 is the database's collation.
     'attributes', json_strip_nulls(json_build_object(
       'collation', CASE WHEN a.attcollation NOT IN (0, 100) OR t.typcollation <> a.attcollation THEN a.attcollation::text END)),
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
-    'spelled_by', CASE WHEN a.atttypid >= 16384 THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
+    'spelled_by', CASE WHEN @mirror@.is_spelled(a.atttypid) THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
     'type_name', coalesce((
       SELECT format('enum(%s) %s.%I%s',
         (SELECT string_agg(quote_literal(enumlabel), ',' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = e.oid),
@@ -25,6 +33,7 @@ BEGIN RETURN (
 END $$;
 
 -- What decides how stored values print: the labels of enums and the fields of composites, however deeply nested.
+-- A type that names objects stands for itself, and announce_renames tells of it. No trigger fires for a role, so those are listed.
 CREATE OR REPLACE FUNCTION @mirror@.spellings (types oid[]) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF types = '{}' THEN RETURN '{}'; END IF;
@@ -35,9 +44,11 @@ BEGIN
       SELECT t.typelem UNION ALL SELECT t.typbasetype
       UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
       UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) AS parts(part)
-    WHERE part >= 16384)
+    WHERE @mirror@.is_spelled(part))
   SELECT coalesce(json_object_agg(id, spelling), '{}') FROM (
     SELECT oid, enumlabel::text FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT type FROM used))
+    UNION ALL SELECT type, '' FROM used WHERE type < 16384
+    UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE EXISTS (SELECT FROM used WHERE type IN ('regrole'::regtype, 'aclitem'::regtype))
     UNION ALL SELECT attrelid, string_agg(attnum::text, ',' ORDER BY attnum) FROM pg_attribute
     WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT type FROM used))))
       AND attnum > 0 AND NOT attisdropped
@@ -64,7 +75,7 @@ BEGIN RETURN (
     'columns', ARRAY(SELECT @mirror@.describe_column(a) FROM @mirror@.mirrored_columns(root) a ORDER BY attnum),
     'sent_columns', (SELECT count(*) FROM @mirror@.sent_columns(root)), 'last_column_number', c.relnatts,
     'leaves', ARRAY(SELECT leaf::bigint FROM @mirror@.leaves(root) leaf ORDER BY 1),
-    'spellings', @mirror@.spellings(ARRAY(SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE atttypid >= 16384)),
+    'spellings', @mirror@.spellings(ARRAY(SELECT atttypid FROM @mirror@.mirrored_columns(root) WHERE @mirror@.is_spelled(atttypid))),
     'partitions', CASE WHEN c.relkind = 'p' THEN @mirror@.partitions(root) END,
     'attributes', json_strip_nulls(json_build_object('restricted', @mirror@.restriction(root),
       'oid', root::text, 'partitioned', CASE WHEN c.relkind = 'p' THEN 'true' END,

@@ -39,7 +39,8 @@ class ReleasedDescriptionTest {
     }
 
     private static Optional<MirroredTable> alter(MirroredTable table, SourceTable now) {
-        return table.altered(now, new Notice.Described(now.oid(), Optional.of(now), Map.of(), Set.of(), Set.of()));
+        return table.altered(
+                now, new Notice.Described(now.oid(), Optional.of(now), Map.of(), Set.of(), Set.of(), Set.of()));
     }
 
     private static MirroredTable mirrored(SourceTable source) {

@@ -1,0 +1,11 @@
+# Tests waited for a copy that had already ended
+
+**How it showed.** `FeedTest` looped for 30 minutes on a busy machine, past its time limit.
+
+**Cause.** The tests slowed a copy by `source.copy_rate`, and waited for its count of rows. That count is zero once the copy has ended, and one loop had no bound.
+
+**Fix.** `CopyGate` holds a copy at a page. It is a statistics object whose expression PostgreSQL evaluates when it plans a piece's query, so capture needs no hook. `FeedTest`, `RecoveryTest`, `LargeValuesTest`, `CopyTest` and `CopyUnderFaultsTest` use it, and their loops are bounded.
+
+**Failed try.** The queries of a stopped capture first stayed at the gate with their locks, and `VACUUM FULL` waited for good. The gate now sets `client_connection_check_interval`.
+
+**Also.** `RecoveryTest.aLargeTransactionIsHandedOverHalfway…` never asserted a catch-up. It now drives the slot's reader itself, makes the catch-up begin inside the transaction, and checks each row's order. The old steps remain as `aLargeTransactionThatAddsAColumnIsMirroredWhole`.

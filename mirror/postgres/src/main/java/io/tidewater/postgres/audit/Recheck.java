@@ -1,0 +1,122 @@
+package io.tidewater.postgres.audit;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Position;
+import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.copy.SourceDigests;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Links;
+import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.scan.snapshot.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares all rows of each {@linkplain Catalog#unproven unproven} table with the source's, once, on a thread of its own. */
+final class Recheck implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Recheck.class);
+
+    /** A snapshot keeps PostgreSQL from vacuuming, so no further table is begun on one that is older. */
+    private static final Duration SNAPSHOT_LIFE = Duration.ofSeconds(10);
+
+    private static final Duration CAPTURE_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMinutes(1);
+
+    private record Verdict(MirroredTable table, boolean same) {}
+
+    private final ClusterConfig config;
+    private final Catalog catalog;
+    private final Copier.Requests requests;
+    private final Auditor.Mirror mirror;
+    private final Links links;
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("postgres-recheck").factory());
+
+    private @Nullable CompletableFuture<List<Verdict>> round;
+    private volatile long dueNanos = System.nanoTime();
+
+    Recheck(ClusterConfig config, Catalog catalog, Copier.Requests requests, Auditor.Mirror mirror) {
+        this.config = config;
+        this.catalog = catalog;
+        this.requests = requests;
+        this.mirror = mirror;
+        this.links = new Links(Database.of(config));
+    }
+
+    /** On capture's thread, at the end of a transaction. */
+    void step(Consumer<MirroredTable> onDifference) {
+        if (round != null && round.isDone()) {
+            round.join().forEach(verdict -> judge(verdict, onDifference));
+            round = null;
+            LOG.info(
+                    "{} tables from before the upgrade have yet to be compared",
+                    catalog.unproven().size());
+        } else if (round == null && System.nanoTime() - dueNanos >= 0) {
+            dueNanos = System.nanoTime() + PAUSE.toNanos();
+            List<MirroredTable> tables = new ArrayList<>(catalog.unproven());
+            tables.removeIf(table -> catalog.unfinished().containsKey(table.id()));
+            Collections.shuffle(tables); // So that one which always fails keeps no other waiting.
+            if (!tables.isEmpty()) {
+                round = CompletableFuture.supplyAsync(() -> compare(tables), thread);
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A table that was changed and changed back is equal, but another object.
+    private void judge(Verdict verdict, Consumer<MirroredTable> onDifference) {
+        MirroredTable table = verdict.table();
+        if (table != catalog.find(table.source().oid()).orElse(null)) {
+            return;
+        }
+        if (verdict.same()) {
+            catalog.markProven(table);
+        } else {
+            onDifference.accept(table);
+        }
+    }
+
+    private List<Verdict> compare(List<MirroredTable> tables) {
+        List<Verdict> verdicts = new ArrayList<>();
+        try {
+            ExactReader reader = mirror.open();
+            try (SourceDigests source = SourceDigests.take(config, links)) {
+                long start = System.nanoTime();
+                requests.tick();
+                Snapshot snapshot = reader.at(new Position(mirror.positionOf(source.endOfLog())), CAPTURE_PATIENCE)
+                        .orElseThrow(() -> new IllegalStateException("Capture is too far behind"));
+                for (MirroredTable table : tables) {
+                    if (snapshot.tables().contains(table.schema())) {
+                        verdicts.add(new Verdict(
+                                table, reader.digest(snapshot, table.schema()).equals(source.digest(table))));
+                    }
+                    if (System.nanoTime() - start > SNAPSHOT_LIFE.toNanos()) {
+                        break;
+                    }
+                }
+            }
+        } catch (RuntimeException e) {
+            if (!thread.isShutdown()) {
+                LOG.warn("Comparing the tables from before the upgrade failed, and is tried again", e);
+            }
+            dueNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+        }
+        return verdicts;
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+        links.cancelAndClose();
+    }
+}

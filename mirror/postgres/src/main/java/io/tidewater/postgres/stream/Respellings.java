@@ -1,0 +1,49 @@
+package io.tidewater.postgres.stream;
+
+import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.MirroredTable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Changing an enum or a composite type and giving a column that type take no common lock, so each transaction can miss
+ * the other's work. This finds the tables that are left with an old spelling at the later commit. A resume forgets the
+ * changes, but it has every table described.
+ */
+final class Respellings {
+    /** By oid. */
+    private final Map<Long, String> spellings = new HashMap<>();
+
+    // Of the transaction in hand.
+    private final Set<Long> described = new HashSet<>();
+    private boolean respells;
+
+    void respelled(Map<Long, String> now) {
+        spellings.putAll(now);
+        respells |= !now.isEmpty();
+    }
+
+    void described(long table) {
+        described.add(table);
+    }
+
+    /** Called once at the end of each transaction. */
+    List<MirroredTable> staleTables(Catalog catalog) {
+        if (!respells && described.isEmpty()) {
+            return List.of();
+        }
+        List<MirroredTable> stale = catalog.withSpellings().stream()
+                .filter(table -> respells || described.contains(table.source().oid()))
+                .filter(table -> table.source().spellings().entrySet().stream()
+                        .anyMatch(it -> !spellings
+                                .getOrDefault(it.getKey(), it.getValue())
+                                .equals(it.getValue())))
+                .toList();
+        described.clear();
+        respells = false;
+        return stale;
+    }
+}
