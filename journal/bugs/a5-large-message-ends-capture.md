@@ -14,5 +14,5 @@ A message past an eighth of the heap that has the mirror's prefix is passed over
 The outside check `foreign-message-ends-capture` passes.
 
 **Costs.** The driver's socket is a protected field, which `DriverSocket` reads by reflection. A driver that renames it fails every test that connects.
-A socket factory was no way, since it sits below TLS. A definition that really is that large, such as a view with a literal of hundreds of megabytes, still stops capture until the heap is raised.
+A socket factory was no way, since it sits below TLS. The installed functions leave out a view's query past 1 MB; no other way to a notice that large was tried.
 In a database whose encoding allows text without a form in UTF-8, a message with such a prefix should make PostgreSQL's sender fail, and so cost a new copy. That was not tried.

@@ -12,6 +12,7 @@
 - The renewal no longer ends when it happens to run inside a failed transaction of its holder. That was found by reading, and has no test.
 
 **Tests.** `SecondNodeTest.aNodeThatFreezesInATransactionLosesTheLease` and `aNodeThatAloneCannotWriteToTheStoreGivesWay`; both failed without the fix.
-The outside check `paused-capture-keeps-lease` passed with it. That check holds a resume at the installation's advisory lock, which has since become a table lock, so the first test stands in for it.
+The outside checks `broken-leader-keeps-its-place` and `paused-capture-keeps-lease` passed with it. The second holds a resume at the installation's advisory lock, which has since become a table lock,
+so it can no longer finish. A copy of it that takes the table lock passes, and in the project the first test stands in for it.
 
 **Cost.** When a store that all had lost comes back, the second node may win the lease, which costs one resume.

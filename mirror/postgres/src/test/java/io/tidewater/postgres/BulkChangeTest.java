@@ -1,8 +1,12 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidewater.base.Gauges;
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,8 +28,66 @@ class BulkChangeTest extends OnEachVersion {
 
         rig.assertMirrored();
         assertThat(rig.report().gauge("streamed_changes_total").orElseThrow()).isPositive();
-        assertThat(rig.report().gauge("large_value_lookups_total").orElseThrow())
-                .isEqualTo(1);
+        assertThat(lookups()).isEqualTo(1);
+    }
+
+    @Test
+    void soDoThoseThatAResumedCopyHasHeld() throws IOException {
+        assertThat(lookupsAfterResumingACopy(400)).isLessThan(10);
+    }
+
+    @Test
+    @KnownBug(value = "Each such update looks into the mirror by itself", failsWith = "looks into the mirror")
+    void soDoTheLaterOnesOfATableThatIsBeingCopied() throws IOException {
+        assertThat(lookupsAfterResumingACopy(1)).as("looks into the mirror").isLessThan(10);
+    }
+
+    /** Of 400 updates, the first few are held while the copy reads its keys, and the others come after that. */
+    private double lookupsAfterResumingACopy(int held) throws IOException {
+        rig.sql("""
+                CREATE TABLE docs (id int PRIMARY KEY, archived boolean, body text) WITH (fillfactor = 10);
+                ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
+                INSERT INTO docs SELECT g, false, repeat(md5(g::text), 80) FROM generate_series(1, 1000) g""");
+        rig.set("source.copy_rate", "8000");
+        CopyGate gate = rig.holdCopy("docs", 50);
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(400);
+        rig.stopCapture();
+        rig.sql("UPDATE docs SET archived = true WHERE id <= " + held);
+        long end =
+                Long.parseLong(rig.query("SELECT pg_current_wal_lsn() - '0/0'").getFirst());
+        CompletableFuture<Void> keys = holdReadsOfRows();
+        try {
+            rig.startCapture();
+            Eventually.until(
+                    "the updates have come",
+                    () -> rig.report().gauge(Gauges.CAPTURED_POSITION).orElse(0) > end);
+        } finally {
+            keys.complete(null);
+        }
+        Eventually.until("they are passed on", () -> lookups() > 0);
+        rig.sql("UPDATE docs SET archived = true WHERE id <= 400 AND id > " + held);
+        gate.open();
+
+        rig.assertMirrored();
+        return lookups();
+    }
+
+    private double lookups() {
+        return rig.report().gauge("large_value_lookups_total").orElseThrow();
+    }
+
+    /** Until the result is completed. */
+    private CompletableFuture<Void> holdReadsOfRows() {
+        var released = new CompletableFuture<Void>();
+        rig.store.follow((verb, key) -> {
+            if (verb == FaultyStore.Verb.GET && key.startsWith("changes/")) {
+                released.join();
+            }
+            return FaultyStore.Fault.NONE;
+        });
+        return released;
     }
 
     /** Stepping over the rows that went before would take five billion steps, for either half. */
@@ -40,16 +102,28 @@ class BulkChangeTest extends OnEachVersion {
     }
 
     @Test
+    void statusSaysThatAllWaitForTheRowsOfAPartition() {
+        assumeTrue(version == 18, "It waits for five seconds, and PostgreSQL plays little part.");
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+                CREATE TABLE one PARTITION OF t FOR VALUES IN (1); CREATE TABLE two PARTITION OF t FOR VALUES IN (2);
+                INSERT INTO t VALUES (1), (2)""");
+        rig.start();
+        CompletableFuture<Void> seen = holdReadsOfRows();
+        try {
+            rig.sql("DROP TABLE one");
+            rig.awaitProblem("while capture reads rows from the mirror, for a partition");
+        } finally {
+            seen.complete(null);
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
     void statusNamesTheTableThatIsBeingIndexed() {
         rig.sql("CREATE TABLE hits AS SELECT generate_series(1, 10) AS n");
         rig.start();
-        var seen = new CompletableFuture<Void>();
-        rig.store.follow((verb, key) -> {
-            if (verb == FaultyStore.Verb.GET && key.startsWith("changes/")) {
-                seen.join();
-            }
-            return FaultyStore.Fault.NONE;
-        });
+        CompletableFuture<Void> seen = holdReadsOfRows();
         try {
             rig.sql("DELETE FROM hits WHERE n = 1");
             rig.awaitProblem("All tables wait while capture indexes the rows of public.hits");

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -39,6 +40,25 @@ class StallTest extends OnEachVersion {
     }
 
     @Test
+    void aCatchUpThatStallsGivesWayToTheStream() throws IOException {
+        assumeTrue(version == 18, "It waits for ten seconds, and PostgreSQL plays little part.");
+        try (var relay = new Relay(postgres.port())) {
+            rig.set("source.catch_up_backlog", "1MB");
+            startThrough(relay);
+            rig.stopCapture();
+            rig.sql(
+                    "DO $$ BEGIN FOR i IN 0..99 LOOP INSERT INTO t SELECT i * 500 + generate_series(1, 500); COMMIT; END LOOP; END $$");
+            relay.freezeAt("pg_logical_slot_peek_binary_changes");
+            startCaptureThrough(relay);
+
+            rig.assertMirrored();
+            assertThat(rig.report().gauge("failed_catch_ups_total").orElseThrow())
+                    .isPositive();
+            rig.stopCapture();
+        }
+    }
+
+    @Test
     void aStandbyTakesOverFromANodeThatIsCutOff(@TempDir Path folder) throws IOException {
         rig.sql("ALTER DATABASE %s SET wal_sender_timeout = 0"
                 .formatted(rig.query("SELECT current_database()").getFirst()));
@@ -68,6 +88,10 @@ class StallTest extends OnEachVersion {
     private void startThrough(Relay relay) {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         rig.install();
+        startCaptureThrough(relay);
+    }
+
+    private void startCaptureThrough(Relay relay) {
         rig.set("source.url", rig.url().replace(":" + postgres.port(), ":" + relay.port()));
         rig.startCapture();
         rig.set("source.url", rig.url());
@@ -80,6 +104,7 @@ class StallTest extends OnEachVersion {
         private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
         private final Set<Socket> streams = ConcurrentHashMap.newKeySet();
         private final Set<Socket> frozen = ConcurrentHashMap.newKeySet();
+        private volatile String fatalWords = "none yet";
 
         Relay(int serverPort) throws IOException {
             Thread.startVirtualThread(() -> {
@@ -106,6 +131,11 @@ class StallTest extends OnEachVersion {
             frozen.addAll(onlyStreams ? streams : sockets);
         }
 
+        /** The same, for each connection once it has sent these words. */
+        void freezeAt(String words) {
+            fatalWords = words;
+        }
+
         private void pass(Socket from, Socket to, Socket client) {
             byte[] bytes = new byte[1 << 16];
             try {
@@ -117,8 +147,12 @@ class StallTest extends OnEachVersion {
                         to.close();
                         return;
                     }
-                    if (new String(bytes, 0, length, UTF_8).contains("START_REPLICATION")) {
+                    String text = new String(bytes, 0, length, UTF_8);
+                    if (text.contains("START_REPLICATION")) {
                         streams.add(client);
+                    }
+                    if (text.contains(fatalWords)) {
+                        frozen.add(client);
                     }
                     to.getOutputStream().write(bytes, 0, length);
                 }

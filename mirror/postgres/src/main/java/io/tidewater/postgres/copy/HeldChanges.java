@@ -2,18 +2,22 @@ package io.tidewater.postgres.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.tidewater.postgres.disk.Spool;
+import io.tidewater.postgres.tables.PartialUpdate;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A queue of changes that must wait for their table's copy, on disk. */
 final class HeldChanges implements AutoCloseable {
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + 2;
+    private static final int LOOK_AHEAD = 10_000;
 
     /**
      * @param commit where its commit starts in the log
@@ -62,16 +66,29 @@ final class HeldChanges implements AutoCloseable {
                 reading = writing;
                 writing = new Spool(files.get());
             }
-            byte[] bytes = requireNonNull(reading.next());
-            ByteBuffer header = ByteBuffer.wrap(bytes);
-            head = new Change(
-                    header.getLong(),
-                    header.getInt(),
-                    Operation.values()[header.get()],
-                    header.get() != 0,
-                    Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+            head = parse(requireNonNull(reading.next()));
         }
         return head;
+    }
+
+    private static Change parse(byte[] bytes) {
+        ByteBuffer header = ByteBuffer.wrap(bytes);
+        return new Change(
+                header.getLong(),
+                header.getInt(),
+                Operation.values()[header.get()],
+                header.get() != 0,
+                Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+    }
+
+    /** Of some partial updates that follow the change which was just removed. */
+    List<byte[]> formerKeys() {
+        return Streams.stream(reading.ahead())
+                .limit(LOOK_AHEAD)
+                .map(HeldChanges::parse)
+                .filter(Change::isPartial)
+                .map(change -> PartialUpdate.fromBytes(change.row(), 0).formerKey())
+                .toList();
     }
 
     Change remove() {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,14 +157,19 @@ final class KeyedCopy extends TableCopy {
         }
     }
 
-    /** Returns false if the mirror should have the row, and lacks it. */
-    boolean change(MirroredTable table, long commit, int transaction, PartialUpdate update) {
+    /**
+     * Returns false if the mirror should have the row, and lacks it.
+     *
+     * @param upcoming the former keys of the updates that follow
+     */
+    boolean change(
+            MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         workshop.mirrorWriter.omittedValues().requireTracked(table);
         if (loading != null) {
             held.add(new HeldChanges.Change(commit, transaction, Operation.UPDATE, true, update.toBytes()));
             return true;
         }
-        return pass(table, transaction, update);
+        return pass(table, transaction, update, upcoming);
     }
 
     private void pass(MirroredTable table, int transaction, Operation operation, byte[] row, int length) {
@@ -181,7 +187,7 @@ final class KeyedCopy extends TableCopy {
         owedRows -= state == GivenKeys.State.OWED ? 1 : 0;
     }
 
-    private boolean pass(MirroredTable table, int transaction, PartialUpdate update) {
+    private boolean pass(MirroredTable table, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         ByteOutput former = touch(update.formerKey(), transaction);
         GivenKeys.State state = given.stateOf(former);
         Optional<GivenKeys.Owed> owed =
@@ -189,7 +195,7 @@ final class KeyedCopy extends TableCopy {
         PartialUpdate all =
                 owed.map(it -> update.after(table.schema(), it.updates())).orElse(update);
         Optional<byte[]> whole = state == GivenKeys.State.PRESENT
-                ? workshop.mirrorWriter.omittedValues().complete(table, update, List::of)
+                ? workshop.mirrorWriter.omittedValues().complete(table, update, upcoming)
                 : Optional.of(all.row()).filter(_ -> all.omitted().isEmpty());
         if (whole.isEmpty() && state == GivenKeys.State.PRESENT) {
             return false;
@@ -299,7 +305,7 @@ final class KeyedCopy extends TableCopy {
             HeldChanges.Change change = held.remove();
             if (!change.isPartial()) {
                 pass(table, change.transaction(), change.operation(), change.row(), change.row().length);
-            } else if (!pass(table, change.transaction(), PartialUpdate.fromBytes(change.row(), 0))) {
+            } else if (!pass(table, change.transaction(), PartialUpdate.fromBytes(change.row(), 0), held::formerKeys)) {
                 throw new StartOver("an updated row was not in its copy");
             }
             commit = change.commit();

@@ -1,21 +1,15 @@
 package io.tidewater.postgres.database;
 
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.sql.SQLException;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.PGStream;
-import org.postgresql.core.QueryExecutor;
-import org.postgresql.core.QueryExecutorBase;
-import org.postgresql.util.PSQLState;
 
 /**
  * The data messages of a {@code COPY} or of a replication stream, in pieces. The driver would allocate each whole, and
  * one can have a gigabyte. So they are read from its socket, and it sees only how the copy ends. Not thread-safe.
  */
 public final class CopyStream {
-    private static final VarHandle SOCKET = socketField();
     private static final int SKIP_BYTES = 1 << 16;
 
     /** Told after each piece of a message that is passed over. */
@@ -27,18 +21,9 @@ public final class CopyStream {
     private final CopyOut copy;
     private int remaining;
 
-    CopyStream(QueryExecutor connection, CopyOut copy) {
-        this.socket = (PGStream) SOCKET.get((QueryExecutorBase) connection);
+    CopyStream(PGStream socket, CopyOut copy) {
+        this.socket = socket;
         this.copy = copy;
-    }
-
-    private static VarHandle socketField() {
-        try {
-            return MethodHandles.privateLookupIn(QueryExecutorBase.class, MethodHandles.lookup())
-                    .findVarHandle(QueryExecutorBase.class, "pgStream", PGStream.class);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("The PostgreSQL driver has changed", e);
-        }
     }
 
     /** Waits for the next message, and passes over what is left of the one before. False once the copy has ended. */
@@ -58,7 +43,7 @@ public final class CopyStream {
                 }
             }
         } catch (IOException e) {
-            throw lost(e);
+            throw DriverSocket.lost(e);
         }
     }
 
@@ -90,7 +75,7 @@ public final class CopyStream {
             socket.sendInteger4(Integer.BYTES);
             socket.flush();
         } catch (IOException e) {
-            throw lost(e);
+            throw DriverSocket.lost(e);
         }
         while (next()) {
             // A sender finishes the transaction that it has begun.
@@ -102,12 +87,7 @@ public final class CopyStream {
             socket.receive(into, offset, length);
             remaining -= length;
         } catch (IOException e) {
-            throw lost(e);
+            throw DriverSocket.lost(e);
         }
-    }
-
-    private static SQLException lost(IOException cause) {
-        return new SQLException(
-                "The connection failed while its log was being read.", PSQLState.CONNECTION_FAILURE.getState(), cause);
     }
 }

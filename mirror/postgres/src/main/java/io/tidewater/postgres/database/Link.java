@@ -27,7 +27,8 @@ public final class Link implements AutoCloseable {
     private final String mirrorName;
     private volatile boolean closed;
 
-    Link(Connection connection, String mirrorName) {
+    Link(Connection connection, String mirrorName) throws SQLException {
+        DriverSocket.probeWhenSilent(connection);
         this.connection = connection;
         this.mirrorName = mirrorName;
     }
@@ -106,7 +107,7 @@ public final class Link implements AutoCloseable {
 
     /** Takes over reading a copy that this connection has begun. */
     public CopyStream inPieces(CopyOut copy) throws SQLException {
-        return new CopyStream(connection.unwrap(BaseConnection.class).getQueryExecutor(), copy);
+        return new CopyStream(DriverSocket.of(connection), copy);
     }
 
     /** Makes a call fail if the server sends nothing for so long. Zero means no limit. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -68,12 +69,14 @@ final class CatchUp implements AutoCloseable {
     private final LongSupplier confirmed;
     private final LongAdder standbyStretches;
     private final Links links;
+    private final LaneWatch watch = new LaneWatch();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("postgres-catch-up-planner-", 0).factory());
 
     private volatile @Nullable Lanes inUse;
     private volatile long reread;
     private volatile boolean busy;
+    private volatile boolean hasStalled;
     private long windowNanos = System.nanoTime();
     private long windowMessages;
 
@@ -98,6 +101,17 @@ final class CatchUp implements AutoCloseable {
 
     /** Reads until the stream can take over. Meanwhile it moves the slot itself up to what is confirmed. */
     void read() throws SQLException, InterruptedException {
+        try {
+            readOnAnyServer();
+        } catch (CancellationException e) {
+            if (hasStalled) { // Then it is the catch-up that was closed, and not its reader.
+                throw new SQLException("The catch-up has stalled.", e);
+            }
+            throw e;
+        }
+    }
+
+    private void readOnAnyServer() throws SQLException, InterruptedException {
         String history;
         Optional<Database> secondary;
         try (Link replication = links.connectForReplication(Map.of())) {
@@ -161,7 +175,7 @@ final class CatchUp implements AutoCloseable {
             for (var next = stretches.take(); next.isPresent(); next = stretches.take()) {
                 Lanes.Decoded stretch = Tasks.await(next.get());
                 reread = stretch.reread();
-                count(lanes.transfer(stretch, intake, queue));
+                count(lanes.transfer(stretch, intake, queue, watch));
                 readThrough = stretch.end();
                 standbyStretches.add(standby.isEmpty() ? 1 : 0);
                 if (advancing.isDone()) {
@@ -254,7 +268,7 @@ final class CatchUp implements AutoCloseable {
         }
     }
 
-    /** Moves the mirror's own slot, which nobody else reads meanwhile. */
+    /** Moves the mirror's own slot, which nobody else reads meanwhile, and ends a reading that has stalled. */
     private void keepAdvancing(String history) {
         while (true) {
             Environment.SYSTEM.sleep(ADVANCE_INTERVAL);
@@ -262,6 +276,12 @@ final class CatchUp implements AutoCloseable {
             try (Link replication = links.connectForReplication(Map.of())) {
                 if (!history.equals(Lanes.historyOf(replication))) {
                     throw new ResumeRequest("another server has become the primary");
+                }
+                if (watch.hasStalled(replication)) {
+                    LOG.warn("The catch-up is silent, though PostgreSQL is not working for it");
+                    hasStalled = true;
+                    LaneWatch.endLanes(replication);
+                    abort();
                 }
                 if (Slot.find(replication)
                         .filter(slot -> slot.confirmed() < place)

@@ -162,12 +162,16 @@ final class Lanes implements AutoCloseable {
     }
 
     /** Returns how many messages the stretch had. Its lane is then idle. */
-    long transfer(Decoded stretch, Intake intake, MessageQueue queue) throws SQLException, InterruptedException {
+    long transfer(Decoded stretch, Intake intake, MessageQueue queue, LaneWatch watch)
+            throws SQLException, InterruptedException {
         long messages = 0;
         CopyStream rows = stretch.rows();
+        CopyStream.Progress skipping = watch::heard;
+        MessageQueue.Stalled full = watch::heard;
         do {
+            watch.heard();
             if (rows.remaining() > PAYLOAD_OFFSET) { // Not the trailer.
-                queue.add(intake.read(rows, PAYLOAD_OFFSET, () -> {}), PAYLOAD_OFFSET, () -> {});
+                queue.add(intake.read(rows, PAYLOAD_OFFSET, skipping), PAYLOAD_OFFSET, full);
                 messages++;
             }
         } while (rows.next());
