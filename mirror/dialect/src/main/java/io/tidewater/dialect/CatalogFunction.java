@@ -1,11 +1,16 @@
 package io.tidewater.dialect;
 
+import java.util.Set;
+
 import io.tidewater.dialect.type.SqlType;
 import java.util.List;
 
 /** A function that the server defines. Overloads differ in their number of parameters. */
 public sealed interface CatalogFunction {
-    List<SqlType> parameters();
+    /** The hosted functions that do something besides giving a value. */
+Set<String> ACTING = Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
+
+List<SqlType> parameters();
 
     SqlType result();
 

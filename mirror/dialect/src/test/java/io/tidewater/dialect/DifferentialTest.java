@@ -188,7 +188,8 @@ class DifferentialTest {
         var names = (Answer.Table) Answer.of(postgres, Probe.of("SELECT lower(abbrev) FROM pg_timezone_abbrevs"));
         List<Probe> queries = names.rows().stream()
                 .map(name -> Probe.of("""
-                    SELECT at AT TIME ZONE '%1$s', at::timestamp AT TIME ZONE '%1$s', timestamptz '2008-07-01 12:00 %1$s'
+                    SELECT at AT TIME ZONE '%1$s', at::timestamp AT TIME ZONE '%1$s', timestamptz '2008-07-01 12:00 %1$s',
+                      date_trunc('day', at, '%1$s')
                     FROM generate_series(timestamptz '1985-01-15', '2025-01-01', '5 months') at""".formatted(name.getFirst())))
                 .toList();
 

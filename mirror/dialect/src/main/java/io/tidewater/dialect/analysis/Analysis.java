@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.stream.Stream;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
@@ -43,7 +45,10 @@ public final class Analysis {
     final Functions functions;
     final QueryAnalyzer queries = new QueryAnalyzer(this);
     final ViewAnalyzer views = new ViewAnalyzer(this);
-    final Set<SqlType> columnTypes = new LinkedHashSet<>();
+    final Effects effects = new Effects();
+final TypeQuestions types = new TypeQuestions();
+private final Set<SqlType> columnTypes = new LinkedHashSet<>();
+private final Set<SqlType> typesInViews = new LinkedHashSet<>();
     final ExcludedColumns excluded = new ExcludedColumns();
     private int steps;
     private int unreachable;
@@ -53,8 +58,7 @@ public final class Analysis {
         this.parameters = new ParameterTypes(parameterOids);
         this.functions = new Functions(
                 conventions,
-                catalog.collations(),
-                parameters,
+                catalog, parameters,
                 (sql, arguments) -> expressions(Scope.ofDefinition(arguments)).analyze(INLINED.get(sql)));
     }
 
@@ -70,7 +74,8 @@ public final class Analysis {
             throw new PgException(
                     SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_COLUMNS + " entries");
         }
-        List<ResultColumn> columns = rows.columns().stream()
+        analysis.effects.check(rows);
+List<ResultColumn> columns = rows.columns().stream()
                 .map(column ->
                         new ResultColumn(column.name(), column.value().type().plain(), column.modifier()))
                 .toList();
@@ -84,17 +89,26 @@ public final class Analysis {
         return new ExpressionAnalyzer(this, scope);
     }
 
-    /** A type of the source database is known by the columns that have it, and so only to those who may read one. */
-    Optional<SqlType> userType(TypeName name) {
-        return columnTypes.stream()
-                .map(SqlType::scalar)
-                .filter(type -> type.identity() instanceof UserType user
-                        && user.typeName().equals(name.name())
-                        && user.schema().equals(Objects.requireNonNullElse(name.schema(), "public")))
-                .findFirst();
-    }
+    /** Lets the query name the type of a column. Those that only a view reads are known only within views. */
+void learn(SqlType type) {
+    (views.isInside() ? typesInViews : columnTypes).add(type);
+}
 
-    /** Analyzes a part that constants before it have or have not ruled out. */
+/**
+ * A type of the source database is known by the columns that have it, and so only to those who may read one.
+ *
+ * @param written whether the name is the user's, and so follows the search path
+ */
+Optional<SqlType> userType(TypeName name, boolean written) {
+    Optional<String> schema = Optional.ofNullable(name.schema())
+            .or(() -> written && !views.isInside() ? catalog.schemaOfType(name.name()) : Optional.of("public"));
+    return Stream.concat(columnTypes.stream(), views.isInside() ? typesInViews.stream() : Stream.empty())
+            .map(SqlType::scalar)
+            .filter(type -> type.identity() instanceof UserType user && user.typeName().equals(name.name()) && schema.equals(Optional.of(user.schema())))
+            .findFirst();
+}
+
+/** Analyzes a part that constants before it have or have not ruled out. */
     <T> T part(boolean ruledOut, Supplier<T> analysis) {
         unreachable += ruledOut ? 1 : 0;
         T result = analysis.get();

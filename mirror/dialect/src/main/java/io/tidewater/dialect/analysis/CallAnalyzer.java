@@ -63,7 +63,10 @@ final class CallAnalyzer {
                 name.equals("make_interval") ? intervalParts(call.arguments()) : call.arguments(),
                 value -> value != null && name.equals("coalesce"),
                 expressions::analyze));
-        Node.Clauses clauses = call.clauses();
+        if (name.equals("clock_timestamp")) {
+    expressions.analysis.effects.noteClock();
+}
+Node.Clauses clauses = call.clauses();
         Optional<Expr> special = clauses.equals(Node.Clauses.NONE)
                 ? special(name, arguments).or(() -> defined(name, arguments))
                 : Optional.empty();
@@ -201,13 +204,9 @@ final class CallAnalyzer {
                         expressions.aggregateOf(
                                 expressions.scope.ownerOfAggregate(arguments),
                                 new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
-                    case "pg_typeof" ->
-                        arguments.size() == 1
-                                        && arguments.getFirst().type().is(Kind.UNKNOWN)
-                                        && arguments.getFirst() instanceof Expr.Constant
-                                ? new Expr.Constant((long) SqlType.UNKNOWN.oid(), SqlType.of(Kind.REGTYPE))
-                                : null;
-                    default ->
+                    case "pg_typeof" -> arguments.size() == 1 ? expressions.analysis.types.typeOf(arguments.getFirst()) : null;
+
+default ->
                         arguments.size() == 1 && CASTS.contains(name)
                                 ? Casts.explicit(functions, arguments.getFirst(), SqlType.parse(name))
                                 : null;
@@ -250,7 +249,14 @@ final class CallAnalyzer {
         } else if (!texts.stream().allMatch(Expr::isKnownEarly)) {
             throw PgException.unsupported("calling " + name + " with values from rows");
         }
-        return new Expr.Hosted(name, texts);
+        var call = new Expr.Hosted(name, name.equals("set_config") ? withoutNulls(texts) : texts);
+expressions.analysis.effects.note(call);
+return call;
+}
+
+/** A null value resets the setting, which a fourth argument says. */
+private List<Expr> withoutNulls(List<Expr> texts) {
+    return Stream.of("$1", "coalesce($2, '')", "coalesce($3, 'f')", "($2 IS NULL)::text").map(sql -> functions.inline(sql, texts)).toList();
     }
 
     /** The arguments of {@code make_interval} in order, with zero for those left out. */

@@ -33,7 +33,7 @@ final class ComputedColumns {
         List<Plan.Projection> outputs = new ArrayList<>();
         stored.plan().slots().forEach(slot -> outputs.add(new Plan.Projection(slot, slot)));
         for (Relation.Computed column : computed) {
-            analysis.columnTypes.add(column.type());
+            analysis.learn(column.type());
             outputs.add(Plan.Projection.of(value(analysis, table, column, stored.names())));
             columns.put(
                     column.id(),

@@ -98,7 +98,10 @@ final class FromAnalyzer {
         }
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
         Optional<Relation.Bound> bound = analysis.views.binding(source);
-        Relation relation = bound.map(it ->
+        if (analysis.views.needsGrants()) {
+    bound.ifPresentOrElse(it -> analysis.catalog.requireGrant(it.now().schema(), it.now().name()), () -> analysis.catalog.requireGrant(source.schema(), source.name()));
+}
+Relation relation = bound.map(it ->
                         analysis.catalog.relation(it.now().schema(), it.now().name()))
                 .orElseGet(() -> analysis.catalog.relation(source.schema(), source.name()))
                 .orElseThrow(
@@ -114,7 +117,8 @@ final class FromAnalyzer {
             case Relation.SourceView view -> analysis.views.rows(view, source.offset());
             case Relation.Table table -> scan(table, source, key);
         };
-        List<NamedValue> columns = bound.map(
+        rows.names().columns().forEach(column -> analysis.learn(column.value().type()));
+List<NamedValue> columns = bound.map(
                         it -> analysis.views.columnsThen(it, rows.names().columns()))
                 .orElse(rows.names().columns());
         Input named = aliased(rows.under(FromNamespace.of("", columns)), source.name(), source.alias());
@@ -156,9 +160,10 @@ final class FromAnalyzer {
         List<Slot> slots = new ArrayList<>();
         List<NamedValue> columns = new ArrayList<>();
         for (Relation.Attribute column : table.columns()) {
-            analysis.columnTypes.add(column.type());
+            analysis.learn(column.type());
             slots.add(new Slot(TextForms.scanned(column.type()), Derivation.implicit(column.collation())));
-            Expr value = TextForms.fromScan(functions, slots.getLast(), column.type());
+            analysis.types.note(column, slots.getLast());
+Expr value = TextForms.fromScan(functions, slots.getLast(), column.type());
             columns.add(new NamedValue(column.name(), value, column.type().modifier()));
             if (table.primaryKey().contains(column.id())) {
                 key.add(value);

@@ -49,8 +49,11 @@ final class ViewAnalyzer {
     }
 
     /** A view reads with its owner's privileges, unless it asks for those of its reader. */
-    void noteRead(Relation relation) {
-        if (open.isEmpty() || open.peek().invoker()) {
+    boolean needsGrants() {
+    return open.isEmpty() || open.peek().invoker();
+}
+
+void noteRead(Relation relation) { if (needsGrants()) {
             guarded.add(relation);
         }
     }
@@ -124,7 +127,7 @@ final class ViewAnalyzer {
     /** The source has accepted the query, so what looks like a mistake in it is a limit of the mirror. */
     private static PgException outside(PgException inner, Relation.SourceView view) {
         boolean limit = inner.state() == SqlState.FEATURE_NOT_SUPPORTED
-                || (inner.state().code().startsWith("42") && inner.state() != SqlState.INVALID_OBJECT_DEFINITION);
+                || (inner.state().code().startsWith("42") && inner.state() != SqlState.INVALID_OBJECT_DEFINITION && inner.state() != SqlState.INSUFFICIENT_PRIVILEGE);
         String message = String.valueOf(inner.getMessage());
         return limit
                 ? Relation.SourceView.refusal(view.name(), message)

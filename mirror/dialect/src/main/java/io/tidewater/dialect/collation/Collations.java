@@ -1,5 +1,7 @@
 package io.tidewater.dialect.collation;
 
+import java.util.Optional;
+
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.List;
@@ -15,7 +17,7 @@ public final class Collations {
     /** For a source that publishes none. */
     public static final Collations BUILT_IN = new Collations(List.of());
 
-    private static final long POSIX = 951;
+    public static final long POSIX = 951;
     private static final String SYSTEM_SCHEMA = "pg_catalog";
     private static final Map<String, Long> STANDARD =
             Map.of("default", DEFAULT, "C", C, "POSIX", POSIX, "ucs_basic", C);
@@ -31,14 +33,16 @@ public final class Collations {
     public Collation get(long id) {
         return used.computeIfAbsent(
                 id,
-                _ -> published.stream()
-                        .filter(each -> each.id() == id)
-                        .findFirst()
+                _ -> described(id)
                         .map(Collation::of)
                         .orElseGet(() -> unpublished(id)));
     }
 
-    /** The id of the collation that {@code COLLATE} names. */
+    public Optional<SourceCollation> described(long id) {
+    return published.stream().filter(each -> each.id() == id).findFirst();
+}
+
+/** The id of the collation that {@code COLLATE} names. */
     public long find(@Nullable String schema, String name) {
         List<SourceCollation> named = published.stream()
                 .filter(each -> each.name().equals(name) && (schema == null || schema.equals(each.schema())))

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.Catalog;
+
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.plan.Aggregate;
@@ -28,15 +30,15 @@ public final class Functions {
 
     private final Conventions conventions;
     private final ZoneId zone;
-    private final Collations collations;
+    private final Catalog catalog;
     private final ParameterTypes parameters;
     private final Inliner inliner;
 
-    public Functions(Conventions conventions, Collations collations, ParameterTypes parameters, Inliner inliner) {
+    public Functions(Conventions conventions, Catalog catalog, ParameterTypes parameters, Inliner inliner) {
         this.conventions = conventions;
         ZoneId zone = conventions.times().zone();
         this.zone = zone.normalized().equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
-        this.collations = collations;
+        this.catalog = catalog;
         this.parameters = parameters;
         this.inliner = inliner;
     }
@@ -79,8 +81,9 @@ public final class Functions {
     }
 
     Collations collations() {
-        return collations;
-    }
+        return catalog.collations(); }
+
+Catalog catalog() { return catalog; }
 
     ParameterTypes parameters() {
         return parameters;

@@ -1,5 +1,9 @@
 package io.tidewater.dialect.function;
 
+import com.google.common.base.CharMatcher;
+
+import io.tidewater.pgwire.sql.Quoting;
+
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
@@ -42,17 +46,14 @@ final class SystemFunctions {
                         Expr.integer(site.arguments().size()),
                         site.call("num_nulls", site.arguments().toArray(Expr[]::new))));
         table.scalar("gen_random_uuid() uuid").sql("gen_random_uuid()", Operation.Trait.VOLATILE);
-        table.scalar("pg_typeof(any)")
-                .by(site -> Core.after(
-                        site.at(0), new Expr.Constant((long) site.at(0).type().oid(), SqlType.of(Kind.REGTYPE))));
-        table.scalar("format_type(oid, int4)").as("""
+        
+
+table.scalar("format_type(oid, int4)").as("""
         CASE WHEN $1 IS NOT NULL THEN coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text, '???') END""");
         table.scalar("#type_name(oid, int4) text")
-                .java((Long oid, Long modifier) -> PgType.byOid(oid.intValue())
-                        .map(type -> new DataType(type, modifier.intValue()).toString())
-                        .or(() -> SqlTypes.find(oid.intValue()).map(SqlType::toString))
-                        .orElse(null));
-        // The server defines this again, as an object that maps ids to names and names to ids.
+                .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue()).map(type -> SqlTypes.format(type, modifier.intValue())).orElse(null));
+
+// The server defines this again, as an object that maps ids to names and names to ids.
         table.scalar("#user_types()").as("'{}'::json");
         table.scalar("pg_size_pretty(numeric)").as("pg_size_pretty(\"#whole_size\"($1))");
         table.scalar("#whole_size(numeric) int8").java((Number bytes) -> {
@@ -85,7 +86,13 @@ final class SystemFunctions {
                     .toList();
             return fromEnd <= parts.size() ? parts.get(parts.size() - fromEnd.intValue()) : null;
         });
-        table.scalar("#fixed_id(text) oid")
+        table.scalar("#on_path(text, text[], text[]) text").java((String name, List<String> schemas, List<String> hidden) -> schemas.stream()
+ .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
+ .filter(prefix -> name.startsWith(prefix) && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
+ .map(prefix -> name.substring(prefix.length()))
+ .findFirst()
+ .orElse(name));
+table.scalar("#fixed_id(text) oid")
                 .java((String name) -> name.matches("\\d{1,10}")
                         ? Long.valueOf(name)
                         : CatalogIds.BY_NAME.get(name.replaceFirst("^pg_catalog\\.", "")));
@@ -119,7 +126,7 @@ final class SystemFunctions {
         });
         table.scalar("#user_type_name(text) text").java((String name) -> {
             TypeName parsed = TypeName.parse(name);
-            return new UserType(Objects.requireNonNullElse(parsed.schema(), "public"), parsed.name(), false).sqlName()
+            return (parsed.schema() == null ? "" : Quoting.identifierIfNeeded(parsed.schema()) + ".") + Quoting.identifierIfNeeded(parsed.name())
                     + (parsed.array() ? "[]" : "");
         });
         table.scalar("#read_regtype(text)")

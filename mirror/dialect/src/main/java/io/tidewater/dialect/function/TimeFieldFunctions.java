@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.pgwire.codec.TimeZones;
+
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -81,7 +83,8 @@ final class TimeFieldFunctions {
                 .by(site -> truncate(site, site.functions().zone(), site.at(1), SqlType.TIMESTAMPTZ));
         table.scalar("date_trunc(text, timestamptz, text)")
                 .by(site -> truncate(
-                        site, TimeOperators.zone(site, site.at(2), site.at(1)), site.at(1), SqlType.TIMESTAMPTZ));
+                        site, site.call("#region", TimeOperators.zone(site, site.at(2), site.at(1))), site.at(1), SqlType.TIMESTAMPTZ));
+table.scalar("#region(text) text").java((String zone) -> TimeZones.regionOf(zone));
         table.scalar("date_trunc(text, interval) interval")
                 .java((String unit, Interval span) -> TimeField.of(unit).truncate(span));
         table.scalar("#trunc(text, timestamptz, text) timestamptz")

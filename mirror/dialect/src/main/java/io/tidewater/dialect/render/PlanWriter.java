@@ -151,7 +151,7 @@ public final class PlanWriter {
     private String select(Plan.Select select) {
         Plan.Arrangement arrangement = select.arrangement();
         String outputs = projections(select.outputs().stream()
-                .filter(output -> used.containsKey(output.slot()) || Core.returnsSet(output.value()))
+                .filter(output -> used.containsKey(output.slot()) || Core.returnsSet(output.value()) || output.value().contains(part -> part instanceof Expr.Hosted call && call.sleeps()))
                 .toList());
         String distinct = expressions.keys(arrangement.distinctOn());
         String order = clause(

@@ -60,7 +60,11 @@ final class ZoneAbbreviations {
                         .map(ZoneAbbreviations::ofId));
     }
 
-    static ZoneId ofId(String id) {
+    static String regionOf(String id) {
+    return id.equals(MOSCOW) ? "Europe/Moscow" : id;
+}
+
+static ZoneId ofId(String id) {
         return id.equals(MOSCOW) ? MoscowStandard.ZONE : ZoneId.of(id);
     }
 

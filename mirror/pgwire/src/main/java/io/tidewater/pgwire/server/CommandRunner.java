@@ -92,12 +92,14 @@ final class CommandRunner {
         }
         settings.resetAll();
         names.closeStatements();
-    }
+session.discard(); }
 
     private void prepare(String name, List<PgType> types, String sql) {
         client.startStatement(session);
         try {
-            names.addStatement(name, Prepared.OfSession.of(session, sql, types));
+            Prepared prepared = Prepared.OfSession.of(session, sql, types);
+names.addStatement(name, prepared);
+transaction.afterPreparing(prepared);
         } finally {
             client.endStatement();
         }

@@ -34,7 +34,10 @@ final class Conversation {
     private final CommandRunner commands;
     private final PortalRunner portals;
     private final BiConsumer<String, String> reportParameter;
-    private boolean skippingToSync;
+    /** What was parsed since the last Sync, and has not been bound. */
+private @Nullable Prepared parsed;
+
+private boolean skippingToSync;
     private boolean reportedStandby;
     /**
      * Drivers send BEGIN by itself, with the first statement right behind it. Its reply then travels with that
@@ -48,7 +51,7 @@ final class Conversation {
         this.in = in;
         this.out = out;
         this.names = new StatementNamespace(in.memory);
-        this.transaction = new Transaction(client, session, names::closePortals);
+        this.transaction = new Transaction(client, session, names);
         this.commands = new CommandRunner(client, session, transaction, names);
         this.portals = new PortalRunner(client, session, transaction, commands, in, out);
         this.reportParameter = out::parameterStatus;
@@ -98,15 +101,18 @@ final class Conversation {
         if (type != 'd') {
             in.requireBody();
         }
-        switch (type) {
-            case 'Q' -> query();
+        if ("QPBE".indexOf(type) >= 0) {
+    session.noteMessage();
+    transaction.start();
+}
+switch (type) { case 'Q' -> query();
             case 'P' -> parse();
             case 'B' -> bind();
             case 'D' -> describe();
             case 'E' -> complete(portals.run(names.portal(in.readString()), in.readInt(), false));
             case 'C' -> close();
             case 'H' -> out.flush();
-            case 'S' -> transaction.commitIfImplicit();
+            case 'S' -> sync();
             case 'F' -> throw PgException.unsupported("a fast-path function call");
             case 'd', 'c', 'f' -> {} // The rest of a COPY that failed.
             default ->
@@ -123,8 +129,12 @@ final class Conversation {
             out.send(MessageWriter.EMPTY_QUERY);
             transaction.commitIfImplicit();
         }
-        for (int i = 0; i < statements.size(); i++) {
-            Prepared prepared = prepare(statements.get(i), List.of());
+        if (statements.size() > 1) {
+    statements.forEach(this::checkSyntax);
+}
+for (int i = 0; i < statements.size(); i++) {
+transaction.start();
+Prepared prepared = prepare(statements.get(i), List.of());
             Portal portal = names.portalToBind("");
             portal.bind(prepared);
 
@@ -141,7 +151,45 @@ final class Conversation {
         }
     }
 
-    private void parse() {
+    /** PostgreSQL reads the whole message first, so nothing is committed ahead of a syntax error. */
+private void checkSyntax(Lexer.Span span) {
+    client.startStatement(session);
+    try {
+        client.needMemory(bytesToParse(span));
+        SessionCommand command = SessionCommand.parse(span.sql()).orElse(null);
+        if (command == null || command instanceof SessionCommand.Prepare) {
+            session.checkSyntax(command instanceof SessionCommand.Prepare prepare ? prepare.statement() : span.sql());
+        }
+    } catch (PgException e) {
+        if (e.state() == SqlState.SYNTAX_ERROR) {
+            throw inMessage(e, span);
+        }
+    } finally {
+        client.endStatement();
+    }
+}
+
+private static long bytesToParse(Lexer.Span span) {
+    return (long) COPIES_OF_SQL * span.sql().length() + (long) BYTES_TO_PARSE_A_TOKEN * span.tokens();
+}
+
+private static PgException inMessage(PgException error, Lexer.Span span) {
+    return error.position() > 0 ? error.at(error.position() - 1 + span.offset()) : error;
+}
+
+private void sync() {
+    if (parsed != null && transaction.inBlock()) {
+        client.startStatement(session);
+        try {
+            transaction.afterPreparing(parsed);
+        } finally {
+            client.endStatement();
+        }
+    }
+    transaction.commitIfImplicit();
+}
+
+private void parse() {
         String name = in.readString();
         List<Lexer.Span> statements = Lexer.split(in.readString());
         List<PgType> types = new ArrayList<>();
@@ -161,13 +209,14 @@ final class Conversation {
         names.addStatement(
                 name,
                 statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types));
-        out.send(MessageWriter.PARSE_COMPLETE);
+        parsed = names.statement(name);
+out.send(MessageWriter.PARSE_COMPLETE);
     }
 
     private Prepared prepare(Lexer.Span span, List<PgType> declaredTypes) {
         client.startStatement(session);
         try {
-            long bytes = (long) COPIES_OF_SQL * span.sql().length() + (long) BYTES_TO_PARSE_A_TOKEN * span.tokens();
+            long bytes = bytesToParse(span);
             client.needMemory(bytes);
             // Most of that is garbage once it is parsed.
             names.weighNextStatement(
@@ -182,7 +231,7 @@ final class Conversation {
             transaction.checkNotFailed();
             return Prepared.OfSession.of(session, span.sql(), declaredTypes);
         } catch (PgException e) {
-            throw e.position() > 0 ? e.at(e.position() - 1 + span.offset()) : e;
+            throw inMessage(e, span);
         } finally {
             client.endStatement();
         }
@@ -195,7 +244,8 @@ final class Conversation {
         portal.bind(
                 names.statementToBind(in.readString()), in, client.settings().zone());
         portal.parameters.readTextAs(client.settings().state().inputStyle());
-        out.send(MessageWriter.BIND_COMPLETE);
+        parsed = null;
+out.send(MessageWriter.BIND_COMPLETE);
     }
 
     private void describe() {
@@ -243,6 +293,7 @@ final class Conversation {
 
     private void ready() throws IOException {
         skippingToSync = false;
+parsed = null;
         names.endExchange();
         client.settings().reportChanges(reportParameter);
         if (session.isStandby() != reportedStandby) {

@@ -17,9 +17,11 @@ final class StatementNamespace {
     private final Map<String, Kept> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
     private final Map<String, Long> portalBytes = new HashMap<>();
-    private final Portal unnamed = new Portal();
+    private final Map<String, Long> portalNumbers = new HashMap<>();
+private final Portal unnamed = new Portal();
     private final MemoryBudget.Account memory;
-    private long nextStatementBytes;
+    private long portalsMade;
+private long nextStatementBytes;
     private Unnamed unnamedStatement = Unnamed.KEPT;
 
     /** An unnamed statement that there is no room to keep may run once, on the memory that it was parsed with. */
@@ -122,7 +124,8 @@ final class StatementNamespace {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
         }
         checkRoom(portals, MAX_PORTALS, "portals");
-        return portals.computeIfAbsent(name, _ -> new Portal());
+        portalNumbers.put(name, ++portalsMade);
+return portals.computeIfAbsent(name, _ -> new Portal());
     }
 
     Portal portal(String name) {
@@ -135,16 +138,25 @@ final class StatementNamespace {
 
     void closePortal(String name) {
         Portal portal = name.isEmpty() ? unnamed : portals.remove(name);
-        if (portal != null) {
-            portal.close();
+        if (portal != null) { portal.close();
+portalNumbers.remove(name);
             memory.letGo(Objects.requireNonNullElse(portalBytes.remove(name), 0L));
         }
     }
 
-    void closePortals() {
+    /** Returns what closes the named portals that are made from now on. */
+Runnable savepoint() {
+    long earlier = portalsMade;
+    return () -> List.copyOf(portals.keySet()).stream()
+            .filter(name -> portalNumbers.getOrDefault(name, 0L) > earlier)
+            .forEach(this::closePortal);
+}
+
+void closePortals() {
         unnamed.close();
         portals.values().forEach(Portal::close);
         portals.clear();
+portalNumbers.clear();
         portalBytes.values().forEach(memory::letGo);
         portalBytes.clear();
     }

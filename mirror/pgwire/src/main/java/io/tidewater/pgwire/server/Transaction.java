@@ -31,7 +31,7 @@ final class Transaction {
         }
     }
 
-    private record Savepoint(String name, SessionSettings.State settings) {}
+    private record Savepoint(String name, SessionSettings.State settings, Runnable undoPortals, Runnable undoSession) {}
 
     private static final int MAX_SAVEPOINTS = 10_000;
     private static final Result.Done COMMITTED = Result.Done.of("COMMIT");
@@ -39,16 +39,17 @@ final class Transaction {
 
     private final Client client;
     private final Session session;
-    private final Runnable closePortals;
+    private final StatementNamespace names;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private Status status = Status.IMPLICIT;
     private @Nullable TransactionMode mode;
-    private boolean sessionBegun;
+    private boolean started;
+private boolean sessionBegun;
 
-    Transaction(Client client, Session session, Runnable closePortals) {
+    Transaction(Client client, Session session, StatementNamespace names) {
         this.client = client;
         this.session = session;
-        this.closePortals = closePortals;
+        this.names = names;
     }
 
     Status status() {
@@ -71,7 +72,22 @@ final class Transaction {
         }
     }
 
-    /** Lets the session run a statement. */
+    /** Any statement starts a transaction, if none is under way. */
+void start() {
+    if (!started) {
+        started = true;
+        session.noteTransaction();
+    }
+}
+
+void afterPreparing(Prepared prepared) {
+    if (status == Status.BLOCK && mode().isolation().keepsSnapshot() && prepared instanceof Prepared.OfSession it) {
+        enterSession();
+        it.statement().fixSnapshot();
+    }
+}
+
+/** Lets the session run a statement. */
     void enterSession() {
         if (!sessionBegun) {
             mode = mode();
@@ -112,6 +128,7 @@ final class Transaction {
         if (command.chain()) {
             status = Status.BLOCK;
             mode = ended;
+start();
         }
         return commit ? COMMITTED : ROLLED_BACK;
     }
@@ -137,7 +154,8 @@ final class Transaction {
     void finish(boolean commit) {
         status = Status.IMPLICIT;
         mode = null;
-        savepoints.clear();
+started = false;
+savepoints.clear();
         boolean committed = false;
         try {
             leaveSession(commit);
@@ -148,7 +166,7 @@ final class Transaction {
     }
 
     private void leaveSession(boolean commit) {
-        closePortals.run();
+        names.closePortals();
         if (sessionBegun) {
             sessionBegun = false;
             if (commit) {
@@ -168,7 +186,7 @@ final class Transaction {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a transaction may have " + MAX_SAVEPOINTS + " savepoints");
         }
-        savepoints.add(new Savepoint(name, client.settings().state()));
+        savepoints.add(new Savepoint(name, client.settings().state(), names.savepoint(), session.savepoint()));
     }
 
     void release(String name) {
@@ -180,6 +198,8 @@ final class Transaction {
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
         client.settings().restore(savepoints.getLast().settings());
+savepoints.getLast().undoPortals().run();
+savepoints.getLast().undoSession().run();
         status = Status.BLOCK;
     }
 

@@ -96,7 +96,11 @@ public final class AnswerRows implements Result.Rows {
         return true;
     }
 
-    private boolean loadRow() {
+    public boolean hasNext() {
+    return loadRow();
+}
+
+private boolean loadRow() {
         while (row == size) {
             Batch batch = answer.next();
             if (batch == null) {

@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import java.util.Optional;
+
 import static java.util.stream.Collectors.joining;
 
 import io.tidewater.pgwire.PgException;
@@ -21,10 +23,19 @@ sealed interface Command {
 
     record Explain(String query, boolean analyze, boolean verbose) implements Command {}
 
-    record Declare(String cursor, boolean withHold, String query) implements Command {}
+    record Declare(String cursor, boolean withHold, boolean noScroll, String query) implements Command {}
 
-    /** {@code FETCH}, or {@code MOVE} if it only passes over the rows. */
-    record Fetch(String cursor, long rows, boolean move) implements Command {}
+    /** {@code FETCH}, or {@code MOVE} if it only passes over the rows. A negative count goes backward. */
+record Fetch(String cursor, Way way, long count, boolean move) implements Command {}
+
+enum Way {
+    /** So many rows. */
+    FORWARD,
+    /** The one row that lies so far on. */
+    RELATIVE,
+    /** The one row of this number. */
+    ABSOLUTE
+}
 
     /** Closes one cursor, or with null all of them. */
     record Close(@Nullable String cursor) implements Command {}
@@ -32,7 +43,17 @@ sealed interface Command {
     /** {@code LOCK} in the mode of a reader. A read's tables cannot change under it, so they only have to exist. */
     record Lock(List<String> tables) implements Command {}
 
-    static Command parse(String sql) {
+    default Optional<String> queryInside() {
+    return switch (this) {
+        case Select select -> Optional.of(select.query);
+        case Copy copy -> Optional.of(copy.query);
+        case Explain explain -> Optional.of(explain.query);
+        case Declare declare -> Optional.of(declare.query);
+        case Fetch _, Close _, Lock _ -> Optional.empty();
+    };
+}
+
+static Command parse(String sql) {
         return new Parser(TokenCursor.of(sql)).command();
     }
 
@@ -189,7 +210,9 @@ sealed interface Command {
 
         private Declare declare() {
             String name = tokens.expectIdentifier();
-            while (!tokens.acceptKeyword("cursor")) {
+            boolean noScroll = false;
+while (!tokens.acceptKeyword("cursor")) {
+noScroll |= tokens.peekKeyword("no");
                 if (tokens.peekKeyword("binary")) {
                     throw tokens.unsupported("a BINARY cursor");
                 }
@@ -203,41 +226,35 @@ sealed interface Command {
             boolean withHold = tokens.acceptKeywords("with", "hold");
             tokens.acceptKeywords("without", "hold");
             tokens.expectKeyword("for");
-            return new Declare(name, withHold, query(tokens.sql().length()));
+            return new Declare(name, withHold, noScroll, query(tokens.sql().length()));
         }
 
         private Fetch fetch(boolean move) {
-            long rows = 1;
-            if (tokens.peek(1).kind() != Token.Kind.END) {
-                if (List.of("prior", "first", "last", "absolute", "relative", "backward").stream()
-                        .anyMatch(tokens::peekKeyword)) {
-                    throw onlyForward();
-                }
-                if (!tokens.acceptKeyword("next")) {
-                    tokens.acceptKeyword("forward");
-                }
-                if (tokens.acceptKeyword("all")) {
-                    rows = Long.MAX_VALUE;
-                } else if (!tokens.peek().isIdentifier()) {
-                    rows = tokens.expectInt();
-                }
-                if (!tokens.acceptKeyword("from")) {
-                    tokens.acceptKeyword("in");
-                }
-            }
-            if (rows <= 0) {
-                throw onlyForward();
-            }
-            var fetch = new Fetch(tokens.expectIdentifier(), rows, move);
-            tokens.expectEnd();
-            return fetch;
+    Way way = Way.FORWARD;
+    long count = 1;
+    if (tokens.peek(1).kind() != Token.Kind.END) {
+        if (tokens.peekKeyword("first") || tokens.peekKeyword("last")) {
+            way = Way.ABSOLUTE;
+            count = tokens.next().isKeyword("first") ? 1 : -1;
+        } else if (tokens.peekKeyword("absolute") || tokens.peekKeyword("relative")) {
+            way = tokens.next().isKeyword("absolute") ? Way.ABSOLUTE : Way.RELATIVE;
+            count = tokens.expectInt();
+        } else if (tokens.peekKeyword("next") || tokens.peekKeyword("prior")) {
+            count = tokens.next().isKeyword("next") ? 1 : -1;
+        } else {
+            int sign = !tokens.acceptKeyword("forward") && tokens.acceptKeyword("backward") ? -1 : 1;
+            count = sign * (tokens.acceptKeyword("all") ? Long.MAX_VALUE : tokens.peek().isIdentifier() ? 1 : tokens.expectInt());
         }
-
-        private static PgException onlyForward() {
-            return new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
+        if (!tokens.acceptKeyword("from")) {
+            tokens.acceptKeyword("in");
         }
+    }
+    var fetch = new Fetch(tokens.expectIdentifier(), way, count, move);
+    tokens.expectEnd();
+    return fetch;
+}
 
-        private static PgException readOnly(String command) {
+private static PgException readOnly(String command) {
             return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
                     .withHint("Send changes to the source database.");
         }

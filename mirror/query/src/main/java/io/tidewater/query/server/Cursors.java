@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import java.util.function.BooleanSupplier;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
@@ -23,11 +25,45 @@ final class Cursors {
         SESSION
     }
 
-    private record Cursor(QueryRows result, Life life) {}
+    private static final class Cursor {
+    final QueryRows result;
+    final long number;
+    final boolean noScroll;
+    Life life;
+    /** The number of the row that it is on, which is one more than the last once it has passed that. */
+    long position;
 
-    private final Map<String, Cursor> open = new HashMap<>();
+    boolean ended;
 
-    Result declare(Command.Declare declare, Supplier<QueryRows> query) {
+    Cursor(QueryRows result, long number, Command.Declare declare) {
+        this.result = result;
+        this.number = number;
+        noScroll = declare.noScroll();
+        life = declare.withHold() ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION;
+    }
+
+    /** Goes to the next row, if taking it succeeds. */
+    boolean advance(BooleanSupplier take) {
+        if (!ended) {
+            ended = !take.getAsBoolean();
+            position++;
+        }
+        return !ended;
+    }
+
+    long skip(long rows) {
+        long skipped = 0;
+        while (skipped < rows && advance(result.rows()::skip)) {
+            skipped++;
+        }
+        return skipped;
+    }
+}
+
+private final Map<String, Cursor> open = new HashMap<>();
+private long declared;
+
+Result declare(Command.Declare declare, Supplier<QueryRows> query) {
         if (open.containsKey(declare.cursor())) {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
         }
@@ -37,35 +73,43 @@ final class Cursors {
         }
         open.put(
                 declare.cursor(),
-                new Cursor(query.get(), declare.withHold() ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION));
+                new Cursor(query.get(), ++declared, declare));
         return Result.Done.of("DECLARE CURSOR");
     }
 
     /** None if there is no such cursor, which is an error only once the FETCH runs. */
     List<Field> fields(String name) {
         Cursor cursor = open.get(name);
-        return cursor == null ? List.of() : cursor.result().fields();
+        return cursor == null ? List.of() : cursor.result.fields();
     }
 
     Result fetch(Command.Fetch fetch) {
-        QueryRows result = find(fetch.cursor()).result();
-        result.announce().run();
-        if (fetch.move()) {
-            long moved = 0;
-            while (moved < fetch.rows() && result.rows().skip()) {
-                moved++;
-            }
-            return new Result.Done("MOVE", moved);
-        }
-        return new Result.Rows() {
-            private long fetched;
+        Cursor cursor = find(fetch.cursor());
+long distance = fetch.way() == Command.Way.ABSOLUTE && fetch.count() >= 0 ? fetch.count() - cursor.position : fetch.count();
+boolean onRow = cursor.position > 0 && !cursor.ended;
+if (distance == 0 && fetch.move() && fetch.way() != Command.Way.ABSOLUTE) {
+    return new Result.Done("MOVE", onRow ? 1 : 0);
+} else if (distance < 0 || (distance == 0 && onRow)) {
+    throw cursor.noScroll
+            ? new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+            : PgException.unsupported("moving a cursor backward");
+}
+QueryRows result = cursor.result.started();
+result.announce().run();
+long rows = fetch.way() == Command.Way.FORWARD ? distance : Math.min(distance, 1);
+var _ = cursor.skip(distance - rows);
+if (fetch.move()) {
+    return new Result.Done("MOVE", cursor.skip(rows));
+}
+return new Result.Rows() {
+    private long fetched;
 
-            @Override
-            public boolean next(RowWriter row) {
-                return fetched++ < fetch.rows() && result.next(row);
-            }
+    @Override
+    public boolean next(RowWriter row) {
+        return fetched++ < rows && cursor.advance(() -> result.next(row));
+    }
 
-            @Override
+@Override
             public Result.Done done(long rowsSent) {
                 return new Result.Done("FETCH", rowsSent);
             }
@@ -79,21 +123,28 @@ final class Cursors {
             closeIf(_ -> true);
             return Result.Done.of("CLOSE CURSOR ALL");
         }
-        find(name).result().close();
+        find(name).result.close();
         open.remove(name);
         return Result.Done.of("CLOSE CURSOR");
     }
 
-    void endTransaction(boolean committed) {
-        closeIf(life -> life == Life.TRANSACTION || (life == Life.SESSION_IF_COMMITTED && !committed));
-        open.replaceAll((_, cursor) -> new Cursor(cursor.result(), Life.SESSION));
-    }
+    /** Returns what closes the cursors that are declared from now on. */
+Runnable savepoint() {
+    long earlier = declared;
+    return () -> closeIf(cursor -> cursor.number > earlier);
+}
 
-    private void closeIf(Predicate<Life> ends) {
-        open.values().removeIf(cursor -> {
-            boolean ending = ends.test(cursor.life());
-            if (ending) {
-                cursor.result().close();
+void endTransaction(boolean committed) {
+    closeIf(cursor -> cursor.life == Life.TRANSACTION || (cursor.life == Life.SESSION_IF_COMMITTED && !committed));
+    open.values().forEach(cursor -> cursor.life = Life.SESSION);
+}
+
+private void closeIf(Predicate<Cursor> ends) {
+    open.values().removeIf(cursor -> {
+        boolean ending = ends.test(cursor);
+
+if (ending) {
+                cursor.result.close();
             }
             return ending;
         });

@@ -1,5 +1,8 @@
 package io.tidewater.query.server;
 
+
+import java.util.function.Function;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Binding;
@@ -43,10 +46,9 @@ final class QueryPlan {
     private final List<Integer> mirroredScans = new ArrayList<>();
 
     private final List<Mirrored> mirrored = new ArrayList<>();
-    private final List<Mirrored> guardedTables = new ArrayList<>();
-    private final List<Relation.SourceView> guardedViews = new ArrayList<>();
+    private final List<Function<Grants, Optional<PgException>>> rules;
 
-    private final Optional<KeyLookups.Prepared> lookup;
+private final Optional<KeyLookups.Prepared> lookup;
     private final Supplier<Optional<LiteralOperands>> literalOperands;
     private volatile boolean brief;
     private volatile boolean hasRun;
@@ -64,12 +66,13 @@ final class QueryPlan {
             if (table != null) {
                 mirroredScans.add(scan.index());
                 mirrored.add(table);
-                if (translation.guarded().contains(scan.table())) {
-                    guardedTables.add(table);
-                }
+                
             }
         }
-        Iterables.filter(translation.guarded(), Relation.SourceView.class).forEach(guardedViews::add);
+        rules = translation.guarded().stream()
+ .filter(relation -> relation instanceof Relation.SourceView || namespace.mirrored(relation) != null)
+ .map(relation -> namespace.rule(relation.schema(), relation.name()))
+ .toList();
     }
 
     String sql() {
@@ -145,27 +148,12 @@ final class QueryPlan {
         brief = nanos < BRIEF_NANOS && isRepeatable();
     }
 
-    /** The error for a table or view that the grants do not cover. */
-    Optional<PgException> denial(Grants grants) {
-        return guardedViews.stream()
-                .flatMap(view -> namespace.views().denial(view, grants).stream())
-                .findFirst()
-                .or(() -> tableDenial(grants));
-    }
+    /** The error for a table or view that it names and that the grants do not cover, even if it reads nothing of that. */
+Optional<PgException> denial(Grants grants) {
+    return rules.stream().flatMap(rule -> rule.apply(grants).stream()).findFirst();
+}
 
-    private Optional<PgException> tableDenial(Grants grants) {
-        return guardedTables.stream()
-                .filter(table -> !grants.covers(table.schema(), table.feed()))
-                .findFirst()
-                .map(table -> new PgException(
-                        SqlState.INSUFFICIENT_PRIVILEGE,
-                        "permission denied for table " + table.name()
-                                + Grants.restriction(table.schema())
-                                        .map(": it has %s at the source, and needs a grant by name"::formatted)
-                                        .orElse("")));
-    }
-
-    List<ScanRequest> requests(Binding binding) {
+List<ScanRequest> requests(Binding binding) {
         List<ScanRequest> requests = new ArrayList<>();
         for (int i = 0; i < mirrored.size(); i++) {
             ScanPlan scan = translation.scans().get(mirroredScans.get(i));

@@ -11,17 +11,33 @@ import org.jspecify.annotations.Nullable;
  * A query's result on its way to the client.
  *
  * @param announce tells the client the result's position
+ * @param changes takes effect with the first row
+ * @param checkStyle throws if the session has come to want the rows otherwise than they were computed
  * @param onClose takes the query off the list of running ones
  */
-record QueryRows(List<Field> fields, AnswerRows rows, Runnable announce, Runnable onClose) implements Result.Rows {
+record QueryRows(List<Field> fields, AnswerRows rows, Runnable announce, SettingChanges changes, Runnable checkStyle, Runnable onClose) implements Result.Rows {
+/** These rows, once the client has asked for some. */
+QueryRows started() {
+    try {
+        if (!changes.isEmpty() && rows.hasNext()) {
+            changes.apply();
+        }
+    } catch (RuntimeException e) {
+        close();
+        throw e;
+    }
+    return this;
+}
     @Override
     public boolean next(RowWriter row) {
-        return rows.next(row);
+        checkStyle.run();
+return rows.next(row);
     }
 
     @Override
     public Result.@Nullable Run detach(long limit) {
-        return rows.detach(limit);
+        checkStyle.run();
+return rows.detach(limit);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.tidewater.query.server;
 
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 import io.tidewater.base.Environment;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
@@ -45,7 +48,8 @@ final class QueryRunner implements AutoCloseable {
     private final DescriptionGate description;
     private final Supplier<Grants> grants;
     private final Activity.Entry activity;
-    private Instant transactionStart = Instant.EPOCH;
+    private Instant messageArrival = Instant.EPOCH;
+private Instant transactionStart = Instant.EPOCH;
 
     QueryRunner(Shared shared, Client client, SessionReads reads) {
         this.shared = shared;
@@ -59,8 +63,15 @@ final class QueryRunner implements AutoCloseable {
         activity = shared.activity().register(client, environment.now());
     }
 
-    void beginTransaction() {
-        transactionStart = environment.now();
+    void noteMessage() {
+    messageArrival = environment.now();
+}
+
+void noteTransaction() {
+    transactionStart = messageArrival;
+}
+
+void beginTransaction() {
         activity.transactionBegan(transactionStart);
     }
 
@@ -77,26 +88,32 @@ final class QueryRunner implements AutoCloseable {
                     new PreparedQuery(statement, query, declaredTypes, read(enter(likely), query, declaredTypes));
             if (prepared.readsOnlyNodeState()
                     || likely.filter(it -> description.holdsBack(it, query)).isEmpty()) {
-                return prepared;
-            }
-        } catch (PgException e) {
+                authorize(prepared.reading().translated().plan());
+return prepared; } } catch (PgException e) {
             if (e.state() == SqlState.SYNTAX_ERROR) {
                 throw e;
             }
         }
         Reading reading = read(enter(Optional.of(description.await(query))), query, declaredTypes);
-        return new PreparedQuery(statement, query, declaredTypes, reading);
+        authorize(reading.translated().plan());
+return new PreparedQuery(statement, query, declaredTypes, reading); }
+
+/** Fixes the position of a transaction that is one read. */
+void fixSnapshot(PreparedQuery query) {
+    if (!query.readsOnlyNodeState()) {
+        var _ = reads.read(Function.identity(), _ -> {}, false);
     }
+}
 
     QueryRows run(PreparedQuery query, Values parameters) {
-        QueryRows rows = execute(query, parameters, this::compute, QueryRows::close);
+        QueryRows rows = execute(query, parameters, true, run -> compute(run, styleCheck(query, run.plan().namespace())), QueryRows::close);
         query.ranWith(rows.fields());
         return rows;
     }
 
     Result explain(PreparedQuery query, Values parameters, Command.Explain options) {
         try {
-            return execute(query, parameters, run -> explain(run, options), Result.Rows::close);
+            return execute(query, parameters, options.analyze(), run -> explain(run, options), Result.Rows::close);
         } finally {
             activity.finished();
         }
@@ -107,7 +124,7 @@ final class QueryRunner implements AutoCloseable {
         activity.close();
     }
 
-    private <T> T execute(PreparedQuery query, Values parameters, Function<BoundQuery, T> action, Consumer<T> discard) {
+    private <T> T execute(PreparedQuery query, Values parameters, boolean runs, Function<BoundQuery, T> action, Consumer<T> discard) {
         long startNanos = environment.nanoTime();
         Instant start = environment.now();
         var running = new RunningQuery(client.user(), () -> {
@@ -133,7 +150,7 @@ final class QueryRunner implements AutoCloseable {
                     reads);
             long workNanos = environment.nanoTime();
             T result = action.apply(
-                    new BoundQuery(plan, scope, scope.execution(values, transactionStart, start), running));
+                    new BoundQuery(plan, scope, scope.execution(values, transactionStart, messageArrival, runs), running));
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
@@ -200,28 +217,61 @@ final class QueryRunner implements AutoCloseable {
 
     private Translated translate(
             RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
-        List<Integer> oids = declaredTypes.stream()
-                .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
-                .toList();
-        Catalog catalog = namespace.catalog(client.database(), meaning.path());
-        var request = new Translator.Request(query, oids, meaning.conventions(), catalog);
-        return QueryEngine.work(reads::checkWanted, () -> shared.translations().translate(namespace, request));
+        Translator.Request request = request(namespace, query, declaredTypes, meaning);
+try {
+    return QueryEngine.work(reads::checkWanted, () -> shared.translations().translate(namespace, request));
+} catch (PgException e) {
+    if (e.state() != SqlState.QUERY_CANCELED && !grants.get().owner()) {
+        // The error may tell of a table without a grant. Translations are shared, so only now is one made that knows the user.
+        Catalog guarded = namespace.catalog(client.database(), meaning.path(), this::require);
+        var _ = QueryEngine.work(reads::checkWanted, () -> Translator.translate(new Translator.Request(query, request.parameterOids(), request.conventions(), guarded)));
     }
+    throw e;
+}
+}
 
-    /** Asks the store before it refuses, so that a grant works as soon as it is made. */
-    private Grants authorize(QueryPlan plan) {
-        if (plan.denial(grants.get()).isPresent()) {
+private Translator.Request request(RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
+    List<Integer> oids = declaredTypes.stream().map(type -> type == PgType.UNKNOWN ? 0 : type.oid()).toList();
+    return new Translator.Request(query, oids, meaning.conventions(), namespace.catalog(client.database(), meaning.path()));
+}
+
+@CanIgnoreReturnValue
+private Grants authorize(QueryPlan plan) {
+    return require(plan::denial);
+}
+
+/** Asks the store before it refuses, so that a grant works as soon as it is made. */
+    @CanIgnoreReturnValue
+private Grants require(Function<Grants, Optional<PgException>> rule) { if (rule.apply(grants.get()).isPresent()) {
             shared.users().refresh();
         }
         Grants current = grants.get();
-        Optional<PgException> denial = plan.denial(current);
+        Optional<PgException> denial = rule.apply(current);
         if (denial.isPresent()) {
             throw denial.get();
         }
         return current;
     }
 
-    private QueryRows compute(BoundQuery query) {
+    /** Rows are computed ahead, where PostgreSQL computes and prints each under the settings of the moment that it is fetched. */
+@SuppressWarnings("ReferenceEquality") // A meaning is one object until it changes.
+private Runnable styleCheck(PreparedQuery query, RelationNamespace namespace) {
+    Meaning computed = conventions.meaning();
+    Meaning[] accepted = {computed};
+    return () -> {
+        Meaning now = conventions.meaning();
+        if (now != accepted[0] && !now.conventions().equals(accepted[0].conventions())) {
+            var later = new Meaning(now.conventions().withLiterals(computed.conventions().literals()), computed.path(), 0);
+            if (!Translator.agree(request(namespace, query.query(), query.declaredTypes(), computed), request(namespace, query.query(), query.declaredTypes(), later))) {
+                throw PgException.unsupported("fetching rows after a change of a setting that they depend on")
+                        .withHint("Change the setting before the query starts.");
+            }
+        }
+        accepted[0] = now;
+    };
+}
+
+private QueryRows compute(BoundQuery query, Runnable checkStyle) {
         Answer answer = answer(query, 0);
         try {
             Snapshot snapshot = query.scope().snapshotIfRead();
@@ -229,7 +279,7 @@ final class QueryRunner implements AutoCloseable {
                     ? () -> {}
                     : () -> reads.report(snapshot.position().value());
             return new QueryRows(
-                    query.plan().fields(), new AnswerRows(answer, query.plan().fields()), announce, activity::finished);
+                    query.plan().fields(), new AnswerRows(answer, query.plan().fields()), announce, query.scope().changes(), checkStyle, activity::finished);
         } catch (RuntimeException e) {
             answer.close();
             throw e;
@@ -256,7 +306,10 @@ final class QueryRunner implements AutoCloseable {
                 rows += batch.size();
             }
         }
-        var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
+        if (rows > 0) {
+    query.scope().changes().apply();
+}
+var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
         return Explanation.of(
                 query, client.database(), shared.maintained().explain(query), options.verbose(), measured);
     }

@@ -1,5 +1,11 @@
 package io.tidewater.query.server;
 
+import io.tidewater.table.schema.SourceServer;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.scan.snapshot.Snapshot;
+
+import io.tidewater.dialect.Translator;
+
 import io.tidewater.base.Settings;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
@@ -43,12 +49,12 @@ final class QuerySession implements Session {
         return switch (Command.parse(sql)) {
             case Command.Select(String query) -> {
                 PreparedQuery prepared = runner.prepare(sql, query, declaredTypes);
-                yield statement(prepared.parameterTypes(), prepared::fields, values -> select(prepared, values));
+                yield statement(prepared.parameterTypes(), prepared::fields, values -> select(prepared, values), () -> runner.fixSnapshot(prepared));
             }
             case Command.Copy copy -> {
                 PreparedQuery prepared = runner.prepare(sql, copy.query(), declaredTypes);
                 yield statement(prepared.parameterTypes(), List::of, values -> {
-                    QueryRows rows = runner.run(prepared, values);
+                    QueryRows rows = runner.run(prepared, values).started();
                     return new Result.CopyOut(rows.fields(), copy.options(), rows);
                 });
             }
@@ -75,7 +81,7 @@ final class QuerySession implements Session {
 
     private Result select(PreparedQuery query, Values values) {
         long startNanos = shared.context().environment().nanoTime();
-        Result rows = runner.run(query, values);
+        Result rows = runner.run(query, values).started();
         if (query.reading().translated().isRepeatable()) {
             shared.workload().note(client, query.query(), values, startNanos);
         }
@@ -104,8 +110,33 @@ final class QuerySession implements Session {
     @Override
     public void begin(TransactionMode mode) {
         reads.beginTransaction(mode.isolation().keepsSnapshot());
-        runner.beginTransaction();
-    }
+runner.beginTransaction();
+        }
+
+@Override
+public void checkSyntax(String sql) {
+    Command.parse(sql).queryInside().ifPresent(Translator::checkSyntax);
+}
+
+@Override
+public void noteMessage() {
+    runner.noteMessage();
+}
+
+@Override
+public void noteTransaction() {
+    runner.noteTransaction();
+}
+
+@Override
+public Runnable savepoint() {
+    return cursors.savepoint();
+}
+
+@Override
+public void discard() {
+    cursors.close(null);
+}
 
     @Override
     public void commit() {
@@ -143,7 +174,11 @@ final class QuerySession implements Session {
         if (name.equalsIgnoreCase("tidewater.timezone_release")) {
             return TimeZones.release();
         }
-        return name.equalsIgnoreCase(SessionReads.POSITION) ? reads.lastPosition() : null;
+        if (name.equalsIgnoreCase("lc_collate") || name.equalsIgnoreCase("lc_ctype")) {
+    SourceServer server = SourceServer.of(reads.latest().map(Snapshot::database).orElse(Attributes.NONE));
+    return name.equalsIgnoreCase("lc_ctype") ? server.ctype() : server.collate();
+}
+return name.equalsIgnoreCase(SessionReads.POSITION) ? reads.lastPosition() : null;
     }
 
     @Override
@@ -154,7 +189,15 @@ final class QuerySession implements Session {
 
     private static Statement statement(
             List<PgType> parameterTypes, Supplier<List<Field>> fields, Function<Values, Result> action) {
-        return new Statement() {
+return statement(parameterTypes, fields, action, () -> {});
+}
+
+private static Statement statement(List<PgType> parameterTypes, Supplier<List<Field>> fields, Function<Values, Result> action, Runnable fixSnapshot) {
+return new Statement() {
+@Override
+public void fixSnapshot() {
+    fixSnapshot.run();
+}
             @Override
             public List<PgType> parameterTypes() {
                 return parameterTypes;

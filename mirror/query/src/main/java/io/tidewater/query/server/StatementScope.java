@@ -1,5 +1,7 @@
 package io.tidewater.query.server;
 
+import io.tidewater.dialect.CatalogFunction;
+
 import io.tidewater.base.Environment;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
@@ -36,7 +38,8 @@ final class StatementScope {
     private final Supplier<SearchPath> searchPath;
     private final SessionReads reads;
     private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
-    private @Nullable Snapshot snapshot;
+    private final SettingChanges changes;
+private @Nullable Snapshot snapshot;
 
     /** @param snapshot null for a statement that is not expected to need a read */
     StatementScope(
@@ -54,7 +57,12 @@ final class StatementScope {
         this.searchPath = searchPath;
         this.snapshot = snapshot;
         this.reads = reads;
-    }
+changes = new SettingChanges(client.settings());
+}
+
+SettingChanges changes() {
+    return changes;
+}
 
     String database() {
         return client.database();
@@ -112,7 +120,8 @@ final class StatementScope {
         return rows;
     }
 
-    Execution execution(IntFunction<@Nullable String> parameters, Instant transactionStart, Instant statementStart) {
+    /** @param runs false if the statement is only explained, so that its functions must do nothing */
+Execution execution(IntFunction<@Nullable String> parameters, Instant transactionStart, Instant statementStart, boolean runs) {
         return new Execution() {
             @Override
             public @Nullable String parameter(int index) {
@@ -131,7 +140,7 @@ final class StatementScope {
 
             @Override
             public @Nullable String call(String function, List<String> arguments) {
-                Object result = compute(function, arguments);
+                Object result = runs || !CatalogFunction.ACTING.contains(function) ? compute(function, arguments) : null;
                 return result == null ? null : result.toString();
             }
         };
@@ -153,13 +162,11 @@ final class StatementScope {
                                 ? searchPath().withImplicit()
                                 : searchPath().schemas()));
             case "current_setting" -> setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)));
-            case "set_config" -> {
-                settings.set(arguments.getFirst(), arguments.get(1), isTrue(arguments.get(2)));
-                yield settings.get(arguments.getFirst());
-            }
-            case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
+            case "set_config" -> changes.add(arguments.getFirst(), isTrue(arguments.get(3)) ? null : arguments.get(1), isTrue(arguments.get(2)));
+
+case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
             case "#user_types" ->
-                new CatalogRows(namespace, grants, searchPath()).types().directory(searchPath());
+                new CatalogRows(namespace, grants, searchPath()).typeDirectory();
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);
@@ -174,7 +181,7 @@ final class StatementScope {
             return Long.toString(snapshot().position().value());
         }
         try {
-            return client.show(name);
+            return changes.asIfApplied(() -> client.show(name));
         } catch (PgException e) {
             if (missingOk) {
                 return null;

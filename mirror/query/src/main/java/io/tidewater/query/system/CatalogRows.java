@@ -1,5 +1,13 @@
 package io.tidewater.query.system;
 
+import io.tidewater.table.schema.SourceServer;
+import com.google.common.base.Strings;
+
+
+import io.tidewater.dialect.collation.CollationAttributes;
+
+import java.util.Optional;
+
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
@@ -47,13 +55,23 @@ public final class CatalogRows {
         }
     }
 
-    private record Attribute(String name, SqlType type, int modifier, boolean notNull) {
-        Attribute(String name, SqlType type, boolean notNull) {
-            this(name, type, type.modifier(), notNull);
-        }
+    private record Attribute(String name, SqlType type, int modifier, boolean notNull, long collation) {
+    Attribute(String name, SqlType type, int modifier, boolean notNull) {
+        this(name, type, modifier, notNull, TypeRows.collation(type));
     }
 
-    private record Entry(long oid, String schema, String name, char kind, boolean indexed, List<Attribute> columns) {}
+    Attribute(String name, SqlType type, boolean notNull) {
+        this(name, type, type.modifier(), notNull);
+    }
+
+    static Attribute of(Column column, boolean constrained) {
+        SqlType type = SqlType.of(column.type());
+        return new Attribute(column.name(), type, column.attributes().get("modifier").map(Integer::valueOf).orElse(type.modifier()),
+                constrained && !column.nullable(), CollationAttributes.of(column).orElse(TypeRows.collation(type)));
+    }
+}
+
+private record Entry(long oid, String schema, String name, char kind, boolean indexed, List<Attribute> columns) {}
 
     private final RelationNamespace namespace;
     private final SearchPath path;
@@ -117,27 +135,29 @@ public final class CatalogRows {
                 out.add().with("oid", HEAP).with("amname", "heap").with("amtype", "t");
                 out.add().with("oid", BTREE).with("amname", "btree").with("amtype", "i");
             }
-            case "pg_collation" -> {
-                out.add()
-                        .with("oid", TypeRows.DEFAULT_COLLATION)
-                        .with("collname", "default")
-                        .with("collprovider", "d");
-                out.add()
-                        .with("oid", 950)
-                        .with("collname", "C")
-                        .with("collcollate", "C")
-                        .with("collctype", "C");
-            }
-            case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
+            case "pg_collation" -> collations().addTo(out);
+
+case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
             case "pg_database" -> {
-                out.add().with("oid", 4).with("datname", "live");
-                out.add().with("oid", 5).with("datname", "applied");
-            }
-            default -> {}
+    addDatabase(4, "live", out);
+    addDatabase(5, "applied", out);
+}
+
+default -> {}
         }
     }
 
-    private void addOwnObjects(SystemRows out) {
+    private void addDatabase(long oid, String name, SystemRows out) {
+    SourceServer server = namespace.server();
+    out.add().with("oid", oid).with("datname", name).with("datlocprovider", server.provider()).with("datcollate", server.collate())
+            .with("datctype", server.ctype()).with("daticulocale", Strings.emptyToNull(server.locale()));
+}
+
+private CollationRows collations() {
+    return new CollationRows(namespace.collations(), Stream.concat(tables.stream(), feeds.stream()).toList());
+}
+
+private void addOwnObjects(SystemRows out) {
         SystemSchema.INSTANCE.relations().stream()
                 .filter(relation -> relation.schema().equals(SystemSchema.OWN))
                 .forEach(relation -> OwnExtension.addMember("pg_class", SystemSchema.INSTANCE.oid(relation), out));
@@ -177,7 +197,12 @@ public final class CatalogRows {
         }
     }
 
-    public TypeRows types() {
+    /** See {@link TypeRows#directory}. */
+public String typeDirectory() {
+    return types().directory(type -> namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())));
+}
+
+private TypeRows types() {
         return new TypeRows(Stream.concat(tables.stream(), feeds.stream()).toList(), views);
     }
 
@@ -188,6 +213,7 @@ public final class CatalogRows {
         feeds.forEach(table -> schemas.add(table.namespace()));
         views.forEach(view -> schemas.add(view.heading().namespace()));
         schemas.addAll(types().schemas());
+schemas.addAll(collations().schemas());
         return schemas;
     }
 
@@ -302,8 +328,7 @@ public final class CatalogRows {
 
     private static List<Attribute> attributes(List<Column> columns, boolean constrained) {
         return columns.stream()
-                .map(column ->
-                        new Attribute(column.name(), SqlType.of(column.type()), constrained && !column.nullable()))
+                .map(column -> Attribute.of(column, constrained))
                 .toList();
     }
 
@@ -339,7 +364,7 @@ public final class CatalogRows {
                     .with("attlen", TypeRows.length(column.type()))
                     .with("attstorage", TypeRows.length(column.type()) < 0 ? "x" : "p")
                     .with("attnotnull", column.notNull())
-                    .with("attcollation", TypeRows.collation(column.type()));
+                    .with("attcollation", column.collation());
         }
     }
 

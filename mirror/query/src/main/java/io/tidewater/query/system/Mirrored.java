@@ -1,5 +1,11 @@
 package io.tidewater.query.system;
 
+import io.tidewater.table.access.Grants;
+
+import io.tidewater.pgwire.PgException;
+import java.util.Optional;
+import io.tidewater.pgwire.SqlState;
+
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
@@ -22,7 +28,17 @@ public record Mirrored(TableSchema schema, boolean feed) {
         return feed ? ChangeColumns.of(schema) : schema.sourceColumns();
     }
 
-    boolean isPartitioned() {
+    /** The error for grants that do not cover it. */
+Optional<PgException> denial(Grants grants) {
+    return grants.covers(schema, feed)
+            ? Optional.empty()
+            : Optional.of(new PgException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied for table " + name()
+                            + Grants.restriction(schema).map(": it has %s at the source, and needs a grant by name"::formatted).orElse("")));
+}
+
+boolean isPartitioned() {
         return !feed && schema.attributes().get("partitioned").isPresent();
     }
 
@@ -50,7 +66,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
     private static Relation.Attribute attribute(Column column) {
         SqlType type = SqlType.of(column.type());
         return new Relation.Attribute(
-                column.id(), column.name(), type, CollationAttributes.of(column).orElse(type.defaultCollation()));
+                column.id(), column.name(), type, CollationAttributes.of(column).orElse(type.defaultCollation()), column.attributes().get("domain").isPresent());
     }
 
     Relation.Table relation() {

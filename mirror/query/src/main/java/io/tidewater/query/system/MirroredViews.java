@@ -54,13 +54,13 @@ public final class MirroredViews {
     }
 
     /** The error for a view that the grants do not cover. */
-    public Optional<PgException> denial(Relation.SourceView relation, Grants grants) {
-        SourceView view = find(QualifiedName.of(relation)).orElseThrow();
-        return isGranted(view, grants)
+    Optional<PgException> denial(SourceView view, Grants grants) {
+
+return isGranted(view, grants)
                 ? Optional.empty()
                 : Optional.of(new PgException(
                         SqlState.INSUFFICIENT_PRIVILEGE,
-                        "permission denied for view " + relation.name()
+                        "permission denied for view " + view.heading().name()
                                 + restriction(view)
                                         .map(
                                                 ": there are %s on it or behind it, so it needs a grant by name"

@@ -1,5 +1,10 @@
 package io.tidewater.query.system;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.tidewater.pgwire.sql.Quoting;
+import java.util.function.Predicate;
+
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Json;
 import io.tidewater.dialect.Relation;
@@ -40,22 +45,34 @@ public final class TypeRows {
         });
     }
 
-    /** A JSON object that maps the ids of the source's types to their names under this path, and their names to their ids. */
-    public String directory(SearchPath path) {
-        Map<String, Object> both = new TreeMap<>();
-        userTypes.values().stream()
-                .flatMap(type -> Stream.of(type, type.array()))
-                .forEach(type -> {
-                    boolean hidden = type.scalar().identity() instanceof UserType user
-                            && user.schema().equals("public")
-                            && !path.schemas().contains("public");
-                    both.put(Integer.toString(type.oid()), (hidden ? "public." : "") + type);
-                    both.put(type.toString(), type.oid());
-                });
-        return Json.text(both);
-    }
+    Set<QualifiedName> names() {
+    return userTypes.keySet().stream().map(TypeRows::name).collect(Collectors.toSet());
+}
 
-    /** The source's types of which the mirror knows only the names. */
+/**
+ * A JSON object that maps the ids of the source's types to their names as they print, and each name that finds one to its id.
+ *
+ * @param isVisible whether the search path finds the type of this name
+ */
+String directory(Predicate<QualifiedName> isVisible) {
+    Map<String, Object> both = new TreeMap<>();
+    for (UserType type : userTypes.keySet()) {
+        String full = name(type).printed();
+        String shown = isVisible.test(name(type)) ? Quoting.identifierIfNeeded(type.typeName()) : full;
+        Map.of("", type.oid(), "[]", type.arrayOid()).forEach((brackets, oid) -> {
+            both.put(oid.toString(), shown + brackets);
+            both.put(shown + brackets, oid);
+            both.put(full + brackets, oid);
+        });
+    }
+    return Json.text(both);
+}
+
+private static QualifiedName name(UserType type) {
+    return new QualifiedName(type.schema(), type.typeName());
+}
+
+/** The source's types of which the mirror knows only the names. */
     List<Integer> opaqueIds() {
         return userTypes.keySet().stream()
                 .filter(type -> !type.isEnum())

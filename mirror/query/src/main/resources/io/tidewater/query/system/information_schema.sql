@@ -54,6 +54,7 @@ SELECT
   CASE
     WHEN t.typcategory = 'S'
     AND a.atttypmod >= 4 THEN a.atttypmod - 4
+    WHEN t.typname IN ('bit', 'varbit') THEN nullif(a.atttypmod, -1)
   END AS character_maximum_length,
   CASE t.typname
     WHEN 'int2' THEN 16
@@ -73,9 +74,9 @@ SELECT
   END AS numeric_scale,
   CASE
     WHEN t.typname = 'date' THEN 0
-    WHEN t.typcategory IN ('D', 'T') THEN 6
+    WHEN t.typcategory IN ('D', 'T') OR t.typname = 'timetz' THEN least(a.atttypmod & 65535, 6)
   END AS datetime_precision,
-  NULL::name AS collation_name,
+  co.collname AS collation_name,
   NULL::name AS domain_schema,
   NULL::name AS domain_name,
   current_database() AS udt_catalog,
@@ -92,6 +93,7 @@ FROM
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
   JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
   JOIN pg_catalog.pg_namespace tn ON tn.oid = t.typnamespace
+  LEFT JOIN pg_catalog.pg_collation co ON co.oid = nullif(a.attcollation, 100)
 WHERE
   c.relkind <> 'i';
 

@@ -209,7 +209,7 @@ class ReadsTest {
         assertThat(rows(live, "FETCH c")).isEmpty();
         rows(live, "DECLARE kept CURSOR WITH HOLD FOR SELECT max(n) FROM numbers; COMMIT");
         assertThat(failure(live, "FETCH c")).isEqualTo("34000");
-        assertThat(failure(live, "FETCH PRIOR FROM kept")).isEqualTo("55000");
+        assertThat(failure(live, "FETCH PRIOR FROM kept")).isEqualTo("0A000");
         assertThat(rows(live, "FETCH NEXT FROM kept")).containsExactly("3");
     }
 

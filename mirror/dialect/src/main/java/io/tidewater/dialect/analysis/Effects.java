@@ -1,0 +1,50 @@
+package io.tidewater.dialect.analysis;
+
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.plan.Operation;
+import io.tidewater.pgwire.PgException;
+import java.util.ArrayList;
+import java.util.List;
+import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Call;
+
+/**
+ * A statement's calls of functions that act. They are computed once, before it runs, so each is allowed only in a place
+ * where that comes to what PostgreSQL does.
+ */
+final class Effects {
+    private final List<Expr.Hosted> calls = new ArrayList<>();
+    private boolean readsClock;
+
+    void noteClock() {
+        readsClock = true;
+    }
+
+    void note(Expr.Hosted call) {
+        if (call.sleeps() && readsClock) {
+            throw PgException.unsupported("pg_sleep after clock_timestamp() in one statement");
+        } else if (!call.sleeps() && CatalogFunction.ACTING.contains(call.function())) {
+            calls.add(call);
+        }
+    }
+
+    /** The server applies {@code set_config} with the result's first row. The others act at once, so a row must be certain. */
+    void check(Rows result) {
+        Plan.Select select = result.select();
+        boolean oneRow = select.from().equals(Plan.Values.ONE_ROW) && select.where().isEmpty() && !select.arrangement().isCut();
+        for (Expr.Hosted call : calls) {
+            boolean placed = call.function().equals("set_config") ? select.arrangement().offset().isNull() : oneRow;
+            if (!placed || result.values().stream().noneMatch(value -> alwaysComputes(value, call))) {
+                throw PgException.unsupported("calling " + call.function() + " in this place")
+                        .withHint("Call it in the select list of a statement of its own.");
+            }
+        }
+    }
+
+    private static boolean alwaysComputes(Expr value, Expr part) {
+        boolean chooses = value instanceof Call call && call.operation().has(Operation.Trait.LENIENT);
+        return value.equals(part)
+                || value.children().stream().limit(chooses ? 1 : Long.MAX_VALUE).anyMatch(child -> alwaysComputes(child, part));
+    }
+}

@@ -1,0 +1,51 @@
+package io.tidewater.query.server;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import io.tidewater.pgwire.session.SessionSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one statement's calls of {@code set_config} ask for. They are computed before it runs, and may be so again, but must
+ * take effect only if it has a row.
+ */
+final class SettingChanges {
+    private record Change(String name, @Nullable String value, boolean local) {}
+
+    private final SessionSettings settings;
+    private final List<Change> changes = new ArrayList<>();
+
+    SettingChanges(SessionSettings settings) {
+        this.settings = settings;
+    }
+
+    /** Returns the value that the setting will have. */
+    String add(String name, @Nullable String value, boolean local) {
+        changes.add(new Change(name, value, local));
+        return asIfApplied(() -> settings.get(name));
+    }
+
+    String asIfApplied(Supplier<String> reader) {
+        SessionSettings.State before = settings.state();
+        try {
+            make();
+            return reader.get();
+        } finally {
+            settings.restore(before);
+        }
+    }
+
+    boolean isEmpty() {
+        return changes.isEmpty();
+    }
+
+    void apply() {
+        make();
+        changes.clear();
+    }
+
+    private void make() {
+        changes.forEach(change -> settings.set(change.name, change.value, change.local));
+    }
+}

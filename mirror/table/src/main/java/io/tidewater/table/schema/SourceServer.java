@@ -1,0 +1,22 @@
+package io.tidewater.table.schema;
+
+/**
+ * What a PostgreSQL source says of itself and of the database's locale.
+ *
+ * @param version its major one
+ * @param provider as {@code pg_database} has it, like the locales; those that it lacks are empty
+ */
+public record SourceServer(int version, String provider, String collate, String ctype, String locale) {
+    public static final String TOPIC = "server";
+
+    /** With the built-in source's values for what is not known. */
+    public static SourceServer of(Attributes database) {
+        Attributes topic = database.topic(TOPIC);
+        return new SourceServer(
+                Integer.parseInt(topic.get("version").orElse("15")),
+                topic.get("provider").orElse("c"),
+                topic.get("collate").orElse("C"),
+                topic.get("ctype").orElse("C.UTF-8"),
+                topic.get("locale").orElse(""));
+    }
+}
