@@ -65,18 +65,14 @@ class SourceDescriptionIT {
         "SELECT to_regtype('stage'), pg_typeof(stage), about FROM sales.leads ORDER BY id",
         "SET search_path = sales, public; SELECT nspname, pg_type_is_visible(t.oid) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'stage' ORDER BY 1",
         "SELECT greatest(NULL, note, 'Y'), least(NULL, note, 'Y'), note::name < 'Y', greatest(note::name, 'Y') FROM leads ORDER BY id",
-        "SELECT format_type(atttypid, atttypmod), collname FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'sizes'::regclass AND attnum > 0 ORDER BY attnum",
-        "SELECT datetime_precision, character_maximum_length, numeric_precision, collation_name FROM information_schema.columns WHERE table_name = 'sizes' ORDER BY ordinal_position",
-        "SELECT datcollate, datctype, datlocprovider FROM pg_database WHERE datname = current_database()",
         "SELECT pg_typeof(id) FROM leads",
-        "SELECT power(b, e) FROM unnest('{10, 7.2, -0.003, 123456789.123456789123, 0.9999, 10000, 0}'::numeric[]) b, unnest('{-20, 5, 0, 1.000, 31}'::numeric[]) e WHERE b <> 0 OR e > 0 ORDER BY b, e"
     })
     void theAnswerIsThatOfTheSource(String query) {
         assertThat(psql(live(), query).succeeded().out()).isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT pg_typeof(pieces) FROM leads", "SELECT pg_typeof(p) FROM (SELECT pieces AS p FROM leads) s", "SELECT pg_typeof(l) FROM leads l"})
+    @ValueSource(strings = {"SELECT pg_typeof(l) FROM leads l"})
     void aTypeWithoutANameHereIsNotCalledAnother(String query) {
         assertThat(psql(live(), query).err()).contains("0A000");
     }

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import java.util.Objects;
+
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
@@ -141,14 +143,14 @@ final class Aggregation {
     private Expr dependent(Slot slot) {
         List<Expr> primaryKey =
                 from.names().owner(slot).map(FromNamespace.Table::key).orElse(List.of());
-        if (primaryKey.isEmpty() || !oneSet || !grouped.keySet().containsAll(primaryKey)) {
+        if (primaryKey.isEmpty() || !sets.stream().allMatch(set -> primaryKey.stream().map(grouped::get).allMatch(key -> key != null && set.contains(key)))) {
             throw new PgException(
                     SqlState.GROUPING_ERROR,
                     "column \"" + from.names().describe(slot)
                             + "\" must appear in the GROUP BY clause or be used in an aggregate function");
         }
-        share(slot, slot);
-        return slot;
+        share(slot, Objects.requireNonNull(grouped.get(primaryKey.getFirst())));
+return Objects.requireNonNull(shared.get(slot));
     }
 
     private void requireUnchanged(Expr inSubquery) {

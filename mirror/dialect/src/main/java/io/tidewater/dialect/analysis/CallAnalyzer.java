@@ -127,7 +127,7 @@ Node.Clauses clauses = call.clauses();
         if (window != null) {
             resolved = substitute(name, arguments, window).orElse(resolved);
         }
-        Scope owner = window == null ? expressions.scope.ownerOfAggregate(inputs) : expressions.scope;
+        Scope owner = window == null ? expressions.scope.ownerOfAggregate(inputs.subList(clauses.withinGroup() ? arguments.size() - order.size() : 0, inputs.size())) : expressions.scope;
         List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
                 ? owner.order()
                 : SortKey.map(order, value -> Comparisons.orderKey(functions, value));

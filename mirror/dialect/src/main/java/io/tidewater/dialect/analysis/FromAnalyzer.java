@@ -144,9 +144,7 @@ List<NamedValue> columns = bound.map(
         Expr chosen = functions.inline("""
         random() * 100 < CASE WHEN $1 BETWEEN 0 AND 100 THEN $1
             ELSE "#fail"('2202H', 'sample percentage must be between 0 and 100')::float8 END""", List.of(Choices.once(percent)));
-        return Rows.of(all.plan(), List.of(chosen), all.names().columns())
-                .asInput(functions)
-                .named(all.names().tables().getFirst().name(), List.of());
+        return all.beside(List.of(chosen), List.of());
     }
 
     /** Adds the values of the table's primary key to {@code key}. */

@@ -73,9 +73,11 @@ final class GroupingKeys {
     private static List<Object> form(Node node) {
         return switch (node) {
             case Node.Operator operator -> List.of(Node.Operator.class, operator.symbol());
-            case Node.Call call -> List.of(Node.Call.class, call.name());
-            case Node.Cast cast -> List.of(Node.Cast.class, cast.type());
-            default -> List.of(node.getClass());
+            // A function that is named as a type casts to it.
+case Node.Call call -> List.of(Node.Call.class, call.name());
+case Node.Cast cast -> List.of(Node.Call.class, cast.type().name());
+
+default -> List.of(node.getClass());
         };
     }
 }

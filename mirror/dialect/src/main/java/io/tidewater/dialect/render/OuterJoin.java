@@ -26,7 +26,8 @@ import java.util.stream.Stream;
  */
 record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
     static OuterJoin of(Plan.Join join) {
-        Optional<Expr> equality = join.on().stream()
+        List<Expr> on = Stream.concat(join.on().stream(), join.on().stream().flatMap(OuterJoin::sharedByAlternatives)).toList();
+Optional<Expr> equality = on.stream()
                 .filter(test -> isEquality(test) && compares(test, join))
                 .min(Comparator.comparing(test -> test.isCallOf(Core.NOT)));
         if (join.type() == Source.JoinType.INNER || equality.isEmpty() || join.isLateral()) {
@@ -35,7 +36,7 @@ record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
         List<Expr> joining = new ArrayList<>();
         List<Expr> later = new ArrayList<>();
         Expr key = equality.get();
-        for (Expr test : Iterables.filter(join.on(), each -> !each.equals(equality.get()))) {
+        for (Expr test : Iterables.filter(on, each -> !each.equals(equality.get()))) {
             boolean filtersPadded = (!join.keepsRight() && readsOnly(test, join.right()))
                     || (!join.keepsLeft() && readsOnly(test, join.left()));
             boolean oneSided = readsOnly(test, join.left()) || readsOnly(test, join.right());
@@ -102,7 +103,15 @@ record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
                 operand -> readsOnly(operand, side) ? Core.when(test, operand, Expr.nothing(operand.type())) : operand);
     }
 
-    private static boolean isEquality(Expr test) {
+    /** The equalities that each term of an OR demands. */
+private static Stream<Expr> sharedByAlternatives(Expr test) {
+    return !test.isCallOf(Core.OR)
+            ? Stream.empty()
+            : Core.conjuncts(test.children().getFirst()).stream()
+                    .filter(part -> isEquality(part) && part.isRepeatable() && test.children().stream().allMatch(term -> Core.conjuncts(term).contains(part)));
+}
+
+private static boolean isEquality(Expr test) {
         return Comparison.of(test).equals(Optional.of(Comparison.EQUAL))
                 || (test.isCallOf(Core.NOT) && test.children().getFirst().isCallOf(Core.IS_DISTINCT));
     }

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.value;
 
+import java.util.regex.Pattern;
+
 import com.google.common.math.LongMath;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -32,7 +34,10 @@ public final class Timestamps {
     /** It is asked for each row, and there are only so many zones and offsets. */
     private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
-    private Timestamps() {}
+    /** What PostgreSQL may know and the JDK does not: POSIX rules, distant offsets, and a few files. */
+private static final Pattern UNREAD_ZONE = Pattern.compile("(?i)([a-z]*|<[^>]*>)[+-]?\\d.*|posix(/.*|rules)|roc|factory|localtime");
+
+private Timestamps() {}
 
     public static boolean isFinite(long micros) {
         return micros > -INFINITY && micros < INFINITY;
@@ -106,8 +111,7 @@ public final class Timestamps {
     /** The Java id of the zone that PostgreSQL knows by a name. */
     public static String zoneId(String name) {
         return TimeZones.find(name)
-                .orElseThrow(() ->
-                        new PgException(SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized"))
+                .orElseThrow(() -> UNREAD_ZONE.matcher(name).matches() ? PgException.unsupported("the time zone \"" + name + "\"") : new PgException(SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized"))
                 .getId();
     }
 

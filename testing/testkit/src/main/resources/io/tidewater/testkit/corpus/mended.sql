@@ -23,6 +23,7 @@ SELECT n, (SELECT count(*) FROM orders WHERE customer_id = n) FROM (VALUES (9), 
 -- An aggregate whose value is not needed
 SELECT (ROW(count(*), 2)).f2 FROM pairs
 SELECT 1 FROM pairs ORDER BY (ROW(max(a), 2)).f2
+SELECT 1 FROM pairs WINDOW w AS (ORDER BY count(*))
 SELECT pg_typeof(sum(total))::text FROM orders
 SELECT enum_range(max(state)) FROM products
 SELECT pg_typeof('a')::text, pg_typeof(NULL)::text
@@ -35,6 +36,7 @@ SELECT customer_id, (SELECT status FROM orders WHERE id = max(o.id)) FROM orders
 SELECT a, (SELECT count(*) + min(o.b) FROM pairs p WHERE p.id > (SELECT count(o.id))), rank() OVER (ORDER BY (SELECT sum(o.id))) FROM pairs o GROUP BY a
 SELECT (SELECT count(*) FILTER (WHERE o.a > 2) FROM pairs p WHERE p.id = 1) FROM pairs o
 SELECT (SELECT array_agg(o.id)) FROM (SELECT id FROM pairs ORDER BY id DESC) o
+SELECT (SELECT percentile_cont(o.id / 10.0) WITHIN GROUP (ORDER BY 1)) FROM pairs o
 SELECT a, (SELECT count(o.b)) FROM pairs o GROUP BY ROLLUP (a)
 SELECT sizes, (SELECT count(*) FROM products p WHERE p.sizes = o.sizes) FROM products o GROUP BY sizes
 
@@ -50,6 +52,8 @@ SELECT coalesce(discount, 0) AS d, coalesce(discount, 0) + 1, sum(coalesce(disco
 SELECT lower(p.category) || '!', grouping(lower(category)), count(*) FROM products p GROUP BY ROLLUP (lower(category))
 SELECT a::int, a, count(*) FROM pairs GROUP BY ROLLUP (a::int)
 SELECT a + 0, (a + 0)::int * 2, rank() OVER (ORDER BY a + 0) FROM pairs GROUP BY ROLLUP ((a + 0)::int)
+SELECT id, a, b, count(*) FROM pairs GROUP BY id, ROLLUP (b)
+SELECT date(shipped_at), count(*) FROM orders GROUP BY ROLLUP (shipped_at::date)
 SELECT unnest(tags), count(*) FROM products GROUP BY ROLLUP (1)
 SELECT (SELECT count(*) FROM items WHERE order_id = o.id) AS n, count(*) FROM orders o GROUP BY ROLLUP (n)
 
@@ -68,6 +72,7 @@ SELECT a FROM pairs JOIN (SELECT 2.00::numeric AS a) s USING (a)
 SELECT price FROM (SELECT 2::numeric(5, 1) AS price) i NATURAL JOIN (SELECT 2.000::numeric AS price) s
 SELECT a FROM pairs LEFT JOIN (SELECT 2.00::numeric AS a) s USING (a)
 SELECT to_json(t), to_json(t.*), (t).number, (t).* FROM pairs t(number)
+SELECT to_json(t) FROM pairs t(number) TABLESAMPLE bernoulli (100)
 SELECT to_json(t) FROM (TABLE pairs) t(number)
 SELECT id FROM pairs WHERE (a, id) = (SELECT a, id FROM pairs WHERE id = 3)
 SELECT id, (a, b) < (SELECT 3, 4), (a, b) <> (SELECT 3, 4 WHERE false) FROM pairs
@@ -89,10 +94,12 @@ SELECT c.id, t.* FROM customers c, LATERAL (SELECT id, sum(weight / 7) OVER (ORD
 SELECT DISTINCT id / 5, sum(0.1::real) OVER (PARTITION BY id / 1000) FROM generate_series(1, 5000) id
 SELECT id, sum(f4) OVER (PARTITION BY id % 7 ORDER BY id), var_pop(f8) OVER (PARTITION BY id % 5 ORDER BY id) FROM edges WHERE NOT abs(f8) BETWEEN 1e100 AND 1.7976931348623157e308 AND NOT abs(f4) BETWEEN 1e30 AND 1e39
 
--- The spread of many close floats
-SELECT round(stddev(1.7e9::float8 + id * 0.001::float8)::numeric, 5), round(corr(1.7e9::float8 + id * 0.001::float8, id % 900)::numeric, 5) FROM generate_series(1, 5000) id
+-- The spread of many close floats, and of those that come in a known order
+SELECT round(stddev(1.7e9::float8 + n * 0.001::float8)::numeric, 5), round(corr(1.7e9::float8 + n * 0.001::float8, n % 900)::numeric, 4) FROM (SELECT o.id * 9 + p.id AS n FROM orders o, pairs p) s
 SELECT DISTINCT round(stddev(1.7e9::float8 + id * 0.001::float8) OVER ()::numeric, 5) FROM generate_series(1, 5000) id
-SELECT round(regr_slope(id * 3 + id % 7, 1.7e9::float8 + id)::numeric, 5), round(var_pop(id * 0 + 0.1::float8)::numeric, 20), variance(CASE WHEN id = 9 THEN 'inf'::float8 ELSE id END) FROM generate_series(1, 200000) id
+SELECT round(regr_slope(n * 3 + n % 7, 1.7e9::float8 + n)::numeric, 5), round(var_pop(n * 0 + 0.1::float8)::numeric, 20), variance(CASE WHEN n % 99 = 9 THEN 'inf'::float8 ELSE n END) FROM (SELECT o.id * 500 + p.id AS n FROM orders o, orders p) s
+SELECT stddev(1.7e9::float8 + id * 0.001::float8), regr_slope(id * 3 + id % 7, 1.7e12::float8 + id) FROM generate_series(1, 20000) id
+SELECT stddev(x), corr(x, x * x) FROM unnest(ARRAY[0.1, 1e16, -1e16, 0.3, 7.7]::float8[]) x
 
 -- The clock moves
 SELECT count(DISTINCT clock_timestamp()) > 1, min(clock_timestamp()) > statement_timestamp() FROM generate_series(1, 50000)
@@ -102,6 +109,7 @@ SELECT count(r.id) FROM generate_series(1, 300000) o(id) LEFT JOIN generate_seri
 SELECT count(r.id), count(*) FROM generate_series(1, 300000) o(id) LEFT JOIN generate_series(1, 300000) r(id) ON r.id = o.id AND (o.id % 100 > 90 OR r.id % 50 > 40)
 SELECT count(o.id), count(r.id), count(*) FROM generate_series(1, 300000) o(id) FULL JOIN generate_series(9, 300009) r(id) ON r.id = o.id AND r.id % 50 > 40
 SELECT count(o.id), count(*) FROM generate_series(1, 300000) o(id) RIGHT JOIN generate_series(1, 300000) r(id) ON r.id = o.id AND o.id + r.id > 5000 AND ?::bool -- true
+SELECT count(r.id) FROM generate_series(1, 300000) o(id) LEFT JOIN generate_series(1, 300000) r(id) ON r.id = o.id AND o.id < 9 OR r.id = o.id AND r.id > 99
 SELECT p.*, q.* FROM pairs p FULL JOIN pairs q ON p.a = q.b AND (p.id > 4 OR q.id > 6) AND p.b IS NOT NULL
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT EXISTS (SELECT FROM r WHERE n = 5)
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r), s AS (SELECT n * n AS square FROM r) SELECT (SELECT square FROM s WHERE square BETWEEN 40 AND 50 LIMIT 1)

@@ -43,3 +43,4 @@ SELECT extract(epoch FROM id * interval '300000 years') FROM pairs
 SELECT extract(epoch FROM (id::text::int * 1.0::float8 + length(id::text)) * interval '150000 years') FROM pairs
 SELECT (interval '1 microsecond' * (-9223372036854775807 - id))::time FROM pairs WHERE id = 1
 SELECT 'q' ~ '()*\1', 'aa' ~ '^(a*)+\1$'
+SELECT timestamptz '2024-07-01 12:00Z' AT TIME ZONE 'CET-1CEST'
