@@ -65,10 +65,10 @@ final class CommonTables {
         return "(WITH RECURSIVE " + definition(table) + " SELECT * FROM " + name(table) + ")";
     }
 
-    /** Writes a grouping or a subquery, as a table of its own if it lies deep. */
-    String deeper(Plan step, Supplier<String> writer) {
+    /** Writes a grouping or a subquery, as a table of its own if it lies deep. Within a correlated subquery the engine mishandles such a table. */
+String deeper(Plan step, boolean withinCorrelated, Supplier<String> writer) {
         int outer = depth;
-        boolean parts = outer >= USUAL_DEPTH && isIndependent(step);
+        boolean parts = outer >= USUAL_DEPTH && !withinCorrelated && isIndependent(step);
         if (!parts && outer >= MAX_DEPTH) {
             throw new PgException(
                     SqlState.STATEMENT_TOO_COMPLEX, "the query nests too many correlated subqueries and groupings");

@@ -80,7 +80,7 @@ public final class PlanWriter {
     }
 
     String subquery(Plan.Select query) {
-        return outerValues.within(query, () -> commonTables.deeper(query, () -> withAllOutputs(query)));
+        return outerValues.within(query, () -> commonTables.deeper(query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query)));
     }
 
     static String clause(String keyword, String content) {
@@ -132,9 +132,7 @@ public final class PlanWriter {
         return switch (plan) {
             case Plan.Select select -> select(Partitions.keptApart(select));
             case Plan.Grouping grouping ->
-                commonTables.deeper(
-                        grouping,
-                        () -> CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream()
+                commonTables.deeper(grouping, outerValues.isWithinCorrelated(), () -> CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream()
                                 .map(this::grouping)
                                 .collect(Collectors.joining(" UNION ALL ")));
 

@@ -125,3 +125,6 @@ SELECT substr(photo, 2), substring(photo FROM 0 FOR 3), bit_length(photo), isfin
 SELECT make_timestamptz(2024, 1, id, 0, 0, -1e-9), make_time(1, id, 60.0000001) FROM pairs
 SELECT coalesce(id, 1e30::money::numeric) FROM pairs
 SELECT lead((ARRAY[sku])[NULL::int:], 1, ARRAY['x']) OVER (ORDER BY id), lag(string_to_array(sku || NULL, ','), 1, tags) OVER (ORDER BY id) FROM products
+
+-- A deep subquery within a correlated one
+SELECT id, (SELECT max(id) FROM pairs p WHERE p.id = (SELECT max(id) FROM pairs q WHERE q.a = o.a AND q.id >= (SELECT min(id) FROM pairs r WHERE r.id <= q.id AND q.b = ALL (SELECT b FROM pairs WHERE id = 1)))) FROM pairs o
