@@ -15,24 +15,24 @@ public interface Catalog {
     Optional<Relation> relation(@Nullable String schema, String name);
 
     /** Called for each name that the reader needs a grant for, before anything is learned of it. Throws to deny access. */
-default void requireGrant(@Nullable String schema, String name) {}
+    default void requireGrant(@Nullable String schema, String name) {}
 
-/** The schema in which the search path finds one of the source's own types. */
-default Optional<String> schemaOfType(String name) {
-    return Optional.of("public");
-}
+    /** The schema in which the search path finds one of the source's own types. */
+    default Optional<String> schemaOfType(String name) {
+        return Optional.of("public");
+    }
 
-/** The search path. */
-default List<String> searchedSchemas() {
-    return List.of("public");
-}
+    /** The search path. */
+    default List<String> searchedSchemas() {
+        return List.of("public");
+    }
 
-/** The qualified names that are on the search path but that it does not find. */
-default List<String> hiddenNames() {
-    return List.of();
-}
+    /** The qualified names that are on the search path but that it does not find. */
+    default List<String> hiddenNames() {
+        return List.of();
+    }
 
-/** The name that may stand before a schema's. */
+    /** The name that may stand before a schema's. */
     default String database() {
         return "";
     }
@@ -48,11 +48,11 @@ default List<String> hiddenNames() {
     }
 
     /** The major version of PostgreSQL whose answers are wanted. */
-default int sourceVersion() {
-    return 15;
-}
+    default int sourceVersion() {
+        return 15;
+    }
 
-default Collations collations() {
+    default Collations collations() {
         return Collations.BUILT_IN;
     }
 

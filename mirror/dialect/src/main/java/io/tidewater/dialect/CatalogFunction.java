@@ -1,16 +1,15 @@
 package io.tidewater.dialect;
 
-import java.util.Set;
-
 import io.tidewater.dialect.type.SqlType;
 import java.util.List;
+import java.util.Set;
 
 /** A function that the server defines. Overloads differ in their number of parameters. */
 public sealed interface CatalogFunction {
     /** The hosted functions that do something besides giving a value. */
-Set<String> ACTING = Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
+    Set<String> ACTING = Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
 
-List<SqlType> parameters();
+    List<SqlType> parameters();
 
     SqlType result();
 

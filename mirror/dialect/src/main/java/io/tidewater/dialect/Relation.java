@@ -64,10 +64,11 @@ public sealed interface Relation {
     record BoundColumn(String then, Optional<String> now) {}
 
     /** A column, which filters know by its {@code id}. Of one that has a {@code domain}, only the type under that is known. */
-record Attribute(int id, String name, SqlType type, long collation, boolean domain) {
-public Attribute(int id, String name, SqlType type, long collation) {
-    this(id, name, type, collation, false);
-}
+    record Attribute(int id, String name, SqlType type, long collation, boolean domain) {
+        public Attribute(int id, String name, SqlType type, long collation) {
+            this(id, name, type, collation, false);
+        }
+
         public Attribute(int id, String name, SqlType type) {
             this(id, name, type, type.defaultCollation());
         }

@@ -59,27 +59,29 @@ public final class Translator {
     }
 
     /** @throws PgException if the text is no query, or uses syntax that is not supported */
-public static void checkSyntax(String sql) {
-    var _ = Parser.query(sql);
-}
+    public static void checkSyntax(String sql) {
+        var _ = Parser.query(sql);
+    }
 
-/** Whether two requests compute the same, in the same way. */
-public static boolean agree(Request first, Request second) {
-    Translation one = translate(first);
-    Translation other = translate(second);
-    return one.sql().equals(other.sql()) && constants(one).equals(constants(other));
-}
+    /** Whether two requests compute the same, in the same way. */
+    public static boolean agree(Request first, Request second) {
+        Translation one = translate(first);
+        Translation other = translate(second);
+        return one.sql().equals(other.sql()) && constants(one).equals(constants(other));
+    }
 
-private static List<Expr> constants(Translation translation) {
-    List<Expr> constants = new ArrayList<>();
-    translation.plan().walk(step -> step.expressions().stream()
-            .flatMap(value -> value.parts().stream())
-            .filter(Expr.Constant.class::isInstance)
-            .forEach(constants::add));
-    return constants;
-}
+    private static List<Expr> constants(Translation translation) {
+        List<Expr> constants = new ArrayList<>();
+        translation
+                .plan()
+                .walk(step -> step.expressions().stream()
+                        .flatMap(value -> value.parts().stream())
+                        .filter(Expr.Constant.class::isInstance)
+                        .forEach(constants::add));
+        return constants;
+    }
 
-/** Of a plan that was made from a translated one, with the same parameters. It keeps that one's result columns. */
+    /** Of a plan that was made from a translated one, with the same parameters. It keeps that one's result columns. */
     public static Translation derived(Translation from, Plan.Select plan, Predicate<Relation.Table> appliesFilters) {
         return write(plan, from.parameterTypes(), from.columns(), from.guarded(), appliesFilters);
     }

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.Objects;
-
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
@@ -21,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -143,14 +142,18 @@ final class Aggregation {
     private Expr dependent(Slot slot) {
         List<Expr> primaryKey =
                 from.names().owner(slot).map(FromNamespace.Table::key).orElse(List.of());
-        if (primaryKey.isEmpty() || !sets.stream().allMatch(set -> primaryKey.stream().map(grouped::get).allMatch(key -> key != null && set.contains(key)))) {
+        if (primaryKey.isEmpty()
+                || !sets.stream()
+                        .allMatch(set -> primaryKey.stream()
+                                .map(grouped::get)
+                                .allMatch(key -> key != null && set.contains(key)))) {
             throw new PgException(
                     SqlState.GROUPING_ERROR,
                     "column \"" + from.names().describe(slot)
                             + "\" must appear in the GROUP BY clause or be used in an aggregate function");
         }
         share(slot, Objects.requireNonNull(grouped.get(primaryKey.getFirst())));
-return Objects.requireNonNull(shared.get(slot));
+        return Objects.requireNonNull(shared.get(slot));
     }
 
     private void requireUnchanged(Expr inSubquery) {

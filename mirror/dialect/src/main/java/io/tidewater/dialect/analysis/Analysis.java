@@ -1,7 +1,5 @@
 package io.tidewater.dialect.analysis;
 
-import java.util.stream.Stream;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Work;
@@ -23,10 +21,10 @@ import io.tidewater.pgwire.UserType;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The analysis of one statement, and what its parts share. */
 public final class Analysis {
@@ -46,9 +44,9 @@ public final class Analysis {
     final QueryAnalyzer queries = new QueryAnalyzer(this);
     final ViewAnalyzer views = new ViewAnalyzer(this);
     final Effects effects = new Effects();
-final TypeQuestions types = new TypeQuestions();
-private final Set<SqlType> columnTypes = new LinkedHashSet<>();
-private final Set<SqlType> typesInViews = new LinkedHashSet<>();
+    final TypeQuestions types = new TypeQuestions();
+    private final Set<SqlType> columnTypes = new LinkedHashSet<>();
+    private final Set<SqlType> typesInViews = new LinkedHashSet<>();
     final ExcludedColumns excluded = new ExcludedColumns();
     private int steps;
     private int unreachable;
@@ -58,7 +56,8 @@ private final Set<SqlType> typesInViews = new LinkedHashSet<>();
         this.parameters = new ParameterTypes(parameterOids);
         this.functions = new Functions(
                 conventions,
-                catalog, parameters,
+                catalog,
+                parameters,
                 (sql, arguments) -> expressions(Scope.ofDefinition(arguments)).analyze(INLINED.get(sql)));
     }
 
@@ -75,7 +74,7 @@ private final Set<SqlType> typesInViews = new LinkedHashSet<>();
                     SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_COLUMNS + " entries");
         }
         analysis.effects.check(rows);
-List<ResultColumn> columns = rows.columns().stream()
+        List<ResultColumn> columns = rows.columns().stream()
                 .map(column ->
                         new ResultColumn(column.name(), column.value().type().plain(), column.modifier()))
                 .toList();
@@ -90,25 +89,27 @@ List<ResultColumn> columns = rows.columns().stream()
     }
 
     /** Lets the query name the type of a column. Those that only a view reads are known only within views. */
-void learn(SqlType type) {
-    (views.isInside() ? typesInViews : columnTypes).add(type);
-}
+    void learn(SqlType type) {
+        (views.isInside() ? typesInViews : columnTypes).add(type);
+    }
 
-/**
- * A type of the source database is known by the columns that have it, and so only to those who may read one.
- *
- * @param written whether the name is the user's, and so follows the search path
- */
-Optional<SqlType> userType(TypeName name, boolean written) {
-    Optional<String> schema = Optional.ofNullable(name.schema())
-            .or(() -> written && !views.isInside() ? catalog.schemaOfType(name.name()) : Optional.of("public"));
-    return Stream.concat(columnTypes.stream(), views.isInside() ? typesInViews.stream() : Stream.empty())
-            .map(SqlType::scalar)
-            .filter(type -> type.identity() instanceof UserType user && user.typeName().equals(name.name()) && schema.equals(Optional.of(user.schema())))
-            .findFirst();
-}
+    /**
+     * A type of the source database is known by the columns that have it, and so only to those who may read one.
+     *
+     * @param written whether the name is the user's, and so follows the search path
+     */
+    Optional<SqlType> userType(TypeName name, boolean written) {
+        Optional<String> schema = Optional.ofNullable(name.schema())
+                .or(() -> written && !views.isInside() ? catalog.schemaOfType(name.name()) : Optional.of("public"));
+        return Stream.concat(columnTypes.stream(), views.isInside() ? typesInViews.stream() : Stream.empty())
+                .map(SqlType::scalar)
+                .filter(type -> type.identity() instanceof UserType user
+                        && user.typeName().equals(name.name())
+                        && schema.equals(Optional.of(user.schema())))
+                .findFirst();
+    }
 
-/** Analyzes a part that constants before it have or have not ruled out. */
+    /** Analyzes a part that constants before it have or have not ruled out. */
     <T> T part(boolean ruledOut, Supplier<T> analysis) {
         unreachable += ruledOut ? 1 : 0;
         T result = analysis.get();

@@ -16,7 +16,6 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -64,9 +63,9 @@ final class CallAnalyzer {
                 value -> value != null && name.equals("coalesce"),
                 expressions::analyze));
         if (name.equals("clock_timestamp")) {
-    expressions.analysis.effects.noteClock();
-}
-Node.Clauses clauses = call.clauses();
+            expressions.analysis.effects.noteClock();
+        }
+        Node.Clauses clauses = call.clauses();
         Optional<Expr> special = clauses.equals(Node.Clauses.NONE)
                 ? special(name, arguments).or(() -> defined(name, arguments))
                 : Optional.empty();
@@ -127,7 +126,10 @@ Node.Clauses clauses = call.clauses();
         if (window != null) {
             resolved = substitute(name, arguments, window).orElse(resolved);
         }
-        Scope owner = window == null ? expressions.scope.ownerOfAggregate(inputs.subList(clauses.withinGroup() ? arguments.size() - order.size() : 0, inputs.size())) : expressions.scope;
+        Scope owner = window == null
+                ? expressions.scope.ownerOfAggregate(
+                        inputs.subList(clauses.withinGroup() ? arguments.size() - order.size() : 0, inputs.size()))
+                : expressions.scope;
         List<SortKey> keys = order.isEmpty() && window == null && !clauses.distinct()
                 ? owner.order()
                 : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
@@ -204,9 +206,10 @@ Node.Clauses clauses = call.clauses();
                         expressions.aggregateOf(
                                 expressions.scope.ownerOfAggregate(arguments),
                                 new Aggregate(Aggregate.GROUPING, SqlType.INT4, arguments, Aggregate.Clauses.NONE));
-                    case "pg_typeof" -> arguments.size() == 1 ? expressions.analysis.types.typeOf(arguments.getFirst()) : null;
+                    case "pg_typeof" ->
+                        arguments.size() == 1 ? expressions.analysis.types.typeOf(arguments.getFirst()) : null;
 
-default ->
+                    default ->
                         arguments.size() == 1 && CASTS.contains(name)
                                 ? Casts.explicit(functions, arguments.getFirst(), SqlType.parse(name))
                                 : null;
@@ -250,13 +253,15 @@ default ->
             throw PgException.unsupported("calling " + name + " with values from rows");
         }
         var call = new Expr.Hosted(name, name.equals("set_config") ? withoutNulls(texts) : texts);
-expressions.analysis.effects.note(call);
-return call;
-}
+        expressions.analysis.effects.note(call);
+        return call;
+    }
 
-/** A null value resets the setting, which a fourth argument says. */
-private List<Expr> withoutNulls(List<Expr> texts) {
-    return Stream.of("$1", "coalesce($2, '')", "coalesce($3, 'f')", "($2 IS NULL)::text").map(sql -> functions.inline(sql, texts)).toList();
+    /** A null value resets the setting, which a fourth argument says. */
+    private List<Expr> withoutNulls(List<Expr> texts) {
+        return Stream.of("$1", "coalesce($2, '')", "coalesce($3, 'f')", "($2 IS NULL)::text")
+                .map(sql -> functions.inline(sql, texts))
+                .toList();
     }
 
     /** The arguments of {@code make_interval} in order, with zero for those left out. */

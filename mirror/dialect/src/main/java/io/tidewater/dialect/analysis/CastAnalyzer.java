@@ -60,7 +60,10 @@ final class CastAnalyzer {
         }
         SqlType type = SqlTypes.find(name)
                 .filter(found -> !found.is(Kind.UNKNOWN))
-                .or(() -> expressions.analysis.userType(name, expressions.scope.arguments() == null || expressions.scope.names().tables().isEmpty()))
+                .or(() -> expressions.analysis.userType(
+                        name,
+                        expressions.scope.arguments() == null
+                                || expressions.scope.names().tables().isEmpty()))
                 .orElseThrow(name::unsupported);
         if (!name.array()) {
             return modified(Casts.explicit(functions, expressions.analyze(cast.value()), type), name);

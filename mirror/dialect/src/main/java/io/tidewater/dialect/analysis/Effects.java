@@ -1,13 +1,13 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
+import io.tidewater.dialect.plan.Plan;
 import io.tidewater.pgwire.PgException;
 import java.util.ArrayList;
 import java.util.List;
-import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.plan.Call;
 
 /**
  * A statement's calls of functions that act. They are computed once, before it runs, so each is allowed only in a place
@@ -32,9 +32,13 @@ final class Effects {
     /** The server applies {@code set_config} with the result's first row. The others act at once, so a row must be certain. */
     void check(Rows result) {
         Plan.Select select = result.select();
-        boolean oneRow = select.from().equals(Plan.Values.ONE_ROW) && select.where().isEmpty() && !select.arrangement().isCut();
+        boolean oneRow = select.from().equals(Plan.Values.ONE_ROW)
+                && select.where().isEmpty()
+                && !select.arrangement().isCut();
         for (Expr.Hosted call : calls) {
-            boolean placed = call.function().equals("set_config") ? select.arrangement().offset().isNull() : oneRow;
+            boolean placed = call.function().equals("set_config")
+                    ? select.arrangement().offset().isNull()
+                    : oneRow;
             if (!placed || result.values().stream().noneMatch(value -> alwaysComputes(value, call))) {
                 throw PgException.unsupported("calling " + call.function() + " in this place")
                         .withHint("Call it in the select list of a statement of its own.");
@@ -45,6 +49,8 @@ final class Effects {
     private static boolean alwaysComputes(Expr value, Expr part) {
         boolean chooses = value instanceof Call call && call.operation().has(Operation.Trait.LENIENT);
         return value.equals(part)
-                || value.children().stream().limit(chooses ? 1 : Long.MAX_VALUE).anyMatch(child -> alwaysComputes(child, part));
+                || value.children().stream()
+                        .limit(chooses ? 1 : Long.MAX_VALUE)
+                        .anyMatch(child -> alwaysComputes(child, part));
     }
 }

@@ -99,9 +99,12 @@ final class FromAnalyzer {
         String fullName = (source.schema() == null ? "" : source.schema() + ".") + source.name();
         Optional<Relation.Bound> bound = analysis.views.binding(source);
         if (analysis.views.needsGrants()) {
-    bound.ifPresentOrElse(it -> analysis.catalog.requireGrant(it.now().schema(), it.now().name()), () -> analysis.catalog.requireGrant(source.schema(), source.name()));
-}
-Relation relation = bound.map(it ->
+            bound.ifPresentOrElse(
+                    it -> analysis.catalog.requireGrant(
+                            it.now().schema(), it.now().name()),
+                    () -> analysis.catalog.requireGrant(source.schema(), source.name()));
+        }
+        Relation relation = bound.map(it ->
                         analysis.catalog.relation(it.now().schema(), it.now().name()))
                 .orElseGet(() -> analysis.catalog.relation(source.schema(), source.name()))
                 .orElseThrow(
@@ -118,7 +121,7 @@ Relation relation = bound.map(it ->
             case Relation.Table table -> scan(table, source, key);
         };
         rows.names().columns().forEach(column -> analysis.learn(column.value().type()));
-List<NamedValue> columns = bound.map(
+        List<NamedValue> columns = bound.map(
                         it -> analysis.views.columnsThen(it, rows.names().columns()))
                 .orElse(rows.names().columns());
         Input named = aliased(rows.under(FromNamespace.of("", columns)), source.name(), source.alias());
@@ -161,7 +164,7 @@ List<NamedValue> columns = bound.map(
             analysis.learn(column.type());
             slots.add(new Slot(TextForms.scanned(column.type()), Derivation.implicit(column.collation())));
             analysis.types.note(column, slots.getLast());
-Expr value = TextForms.fromScan(functions, slots.getLast(), column.type());
+            Expr value = TextForms.fromScan(functions, slots.getLast(), column.type());
             columns.add(new NamedValue(column.name(), value, column.type().modifier()));
             if (table.primaryKey().contains(column.id())) {
                 key.add(value);

@@ -74,10 +74,10 @@ final class GroupingKeys {
         return switch (node) {
             case Node.Operator operator -> List.of(Node.Operator.class, operator.symbol());
             // A function that is named as a type casts to it.
-case Node.Call call -> List.of(Node.Call.class, call.name());
-case Node.Cast cast -> List.of(Node.Call.class, cast.type().name());
+            case Node.Call call -> List.of(Node.Call.class, call.name());
+            case Node.Cast cast -> List.of(Node.Call.class, cast.type().name());
 
-default -> List.of(node.getClass());
+            default -> List.of(node.getClass());
         };
     }
 }

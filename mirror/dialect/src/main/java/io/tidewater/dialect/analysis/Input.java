@@ -1,7 +1,6 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.plan.CommonTable;
-
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
@@ -19,7 +18,7 @@ import java.util.stream.Stream;
 record Input(Plan plan, FromNamespace names, List<SortKey> order, Sequence sequence) {
     private static final int SHORT_SERIES = 1_000_000;
 
-static final Input ONE_ROW = new Input(Plan.Values.ONE_ROW, FromNamespace.EMPTY);
+    static final Input ONE_ROW = new Input(Plan.Values.ONE_ROW, FromNamespace.EMPTY);
 
     Input(Plan plan, FromNamespace names) {
         this(plan, names, List.of(), Sequence.NONE);
@@ -43,23 +42,24 @@ static final Input ONE_ROW = new Input(Plan.Values.ONE_ROW, FromNamespace.EMPTY)
     }
 
     /** The order in which aggregates take the rows. They then collect them all, so of the sequences only short ones count. */
-List<SortKey> orderOfAggregates() {
-    return order.isEmpty() && sequence.whole() && isShortList(plan) ? sequence.keys() : order;
-}
+    List<SortKey> orderOfAggregates() {
+        return order.isEmpty() && sequence.whole() && isShortList(plan) ? sequence.keys() : order;
+    }
 
-private static boolean isShortList(Plan plan) {
-    return switch (plan) {
-        case Plan.Values _ -> true;
-        case Plan.Series series -> series.expressions().get(0).constant() instanceof Long first
-                && series.expressions().get(1).constant() instanceof Long last
-                && Math.abs(last.doubleValue() - first) <= SHORT_SERIES;
-        case Plan.Select select -> isShortList(select.from());
-        case Plan.Reference(CommonTable table, var _) -> !table.isRecursive() && isShortList(table.plan());
-        default -> false;
-    };
-}
+    private static boolean isShortList(Plan plan) {
+        return switch (plan) {
+            case Plan.Values _ -> true;
+            case Plan.Series series ->
+                series.expressions().get(0).constant() instanceof Long first
+                        && series.expressions().get(1).constant() instanceof Long last
+                        && Math.abs(last.doubleValue() - first) <= SHORT_SERIES;
+            case Plan.Select select -> isShortList(select.from());
+            case Plan.Reference(CommonTable table, var _) -> !table.isRecursive() && isShortList(table.plan());
+            default -> false;
+        };
+    }
 
-/** The join of these rows to others. */
+    /** The join of these rows to others. */
     Input joined(Input right, Plan.Join join, FromNamespace both) {
         return new Input(
                 join,

@@ -48,7 +48,8 @@ record Scope(
 
     /** Of the clauses of a SELECT that may hold aggregates. */
     Scope ofSelect(Input from, Map<String, Node.Window> innerWindows, Map<Slot, Expr> innerLifted) {
-        return new Scope(this, from.names(), commonTables, innerWindows, from.orderOfAggregates(), arguments, innerLifted);
+        return new Scope(
+                this, from.names(), commonTables, innerWindows, from.orderOfAggregates(), arguments, innerLifted);
     }
 
     /** An aggregate belongs to the innermost query whose columns it reads, and to its own if it reads none. */

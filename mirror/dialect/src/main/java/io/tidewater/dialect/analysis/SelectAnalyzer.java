@@ -83,7 +83,9 @@ final class SelectAnalyzer {
 
         if (!sets.isEmpty()
                 || select.having() != null
-                || !lifted.isEmpty() || aggregatesInWindows(select, expressions) || needed().anyMatch(Aggregation::isNeededBy)) {
+                || !lifted.isEmpty()
+                || aggregatesInWindows(select, expressions)
+                || needed().anyMatch(Aggregation::isNeededBy)) {
             if (!from.sequence().keys().isEmpty()) {
                 rewrite(from.sequence()::inAggregates);
                 having = from.sequence().inAggregates(having);
@@ -137,14 +139,15 @@ final class SelectAnalyzer {
     }
 
     /** Those of a named window count even if nothing uses it. */
-private static boolean aggregatesInWindows(Query.Select select, ExpressionAnalyzer expressions) {
-    return select.windows().values().stream()
-            .flatMap(window -> Stream.concat(window.partition().stream(), window.order().stream().map(Query.SortItem::value)))
-            .map(expressions::analyze)
-            .anyMatch(Aggregation::isNeededBy);
-}
+    private static boolean aggregatesInWindows(Query.Select select, ExpressionAnalyzer expressions) {
+        return select.windows().values().stream()
+                .flatMap(window -> Stream.concat(
+                        window.partition().stream(), window.order().stream().map(Query.SortItem::value)))
+                .map(expressions::analyze)
+                .anyMatch(Aggregation::isNeededBy);
+    }
 
-private List<Expr> distinctOn(Query.Select select, ExpressionAnalyzer expressions) {
+    private List<Expr> distinctOn(Query.Select select, ExpressionAnalyzer expressions) {
         return select.distinctOn().stream()
                 .map(node -> output(node, "DISTINCT ON").orElseGet(() -> expressions.analyze(node)))
                 .toList();

@@ -1,16 +1,14 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.Relation;
-import io.tidewater.pgwire.PgException;
 import io.tidewater.dialect.plan.Core;
-import io.tidewater.dialect.plan.Slot;
-import java.util.Set;
-import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Expr;
-import java.util.HashSet;
-import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
-import java.util.List;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Answers {@code pg_typeof}, unless the type may be one that the mirror has no name for: a domain, or a table's row. */
 final class TypeQuestions {
@@ -27,9 +25,11 @@ final class TypeQuestions {
 
     Expr typeOf(Expr value) {
         SqlType scalar = value.type().scalar().plain();
-        if (underDomains.contains(scalar) && (!plainColumns.containsAll(value.slots()) || value.contains(Expr.Subquery.class::isInstance))) {
+        if (underDomains.contains(scalar)
+                && (!plainColumns.containsAll(value.slots()) || value.contains(Expr.Subquery.class::isInstance))) {
             throw PgException.unsupported("pg_typeof of what may be a domain");
-        } else if (scalar.is(Kind.RECORD) && scalar.members().stream().anyMatch(field -> !field.name().matches("f\\d+"))) {
+        } else if (scalar.is(Kind.RECORD)
+                && scalar.members().stream().anyMatch(field -> !field.name().matches("f\\d+"))) {
             throw PgException.unsupported("pg_typeof of a whole row");
         }
         return Core.after(value, new Expr.Constant((long) value.type().oid(), SqlType.of(Kind.REGTYPE)));

@@ -50,10 +50,11 @@ final class ViewAnalyzer {
 
     /** A view reads with its owner's privileges, unless it asks for those of its reader. */
     boolean needsGrants() {
-    return open.isEmpty() || open.peek().invoker();
-}
+        return open.isEmpty() || open.peek().invoker();
+    }
 
-void noteRead(Relation relation) { if (needsGrants()) {
+    void noteRead(Relation relation) {
+        if (needsGrants()) {
             guarded.add(relation);
         }
     }
@@ -127,7 +128,9 @@ void noteRead(Relation relation) { if (needsGrants()) {
     /** The source has accepted the query, so what looks like a mistake in it is a limit of the mirror. */
     private static PgException outside(PgException inner, Relation.SourceView view) {
         boolean limit = inner.state() == SqlState.FEATURE_NOT_SUPPORTED
-                || (inner.state().code().startsWith("42") && inner.state() != SqlState.INVALID_OBJECT_DEFINITION && inner.state() != SqlState.INSUFFICIENT_PRIVILEGE);
+                || (inner.state().code().startsWith("42")
+                        && inner.state() != SqlState.INVALID_OBJECT_DEFINITION
+                        && inner.state() != SqlState.INSUFFICIENT_PRIVILEGE);
         String message = String.valueOf(inner.getMessage());
         return limit
                 ? Relation.SourceView.refusal(view.name(), message)

@@ -1,11 +1,10 @@
 package io.tidewater.dialect.collation;
 
-import java.util.Optional;
-
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +30,14 @@ public final class Collations {
     }
 
     public Collation get(long id) {
-        return used.computeIfAbsent(
-                id,
-                _ -> described(id)
-                        .map(Collation::of)
-                        .orElseGet(() -> unpublished(id)));
+        return used.computeIfAbsent(id, _ -> described(id).map(Collation::of).orElseGet(() -> unpublished(id)));
     }
 
     public Optional<SourceCollation> described(long id) {
-    return published.stream().filter(each -> each.id() == id).findFirst();
-}
+        return published.stream().filter(each -> each.id() == id).findFirst();
+    }
 
-/** The id of the collation that {@code COLLATE} names. */
+    /** The id of the collation that {@code COLLATE} names. */
     public long find(@Nullable String schema, String name) {
         List<SourceCollation> named = published.stream()
                 .filter(each -> each.name().equals(name) && (schema == null || schema.equals(each.schema())))

@@ -1,7 +1,6 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.Catalog;
-
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.plan.Aggregate;
@@ -81,9 +80,12 @@ public final class Functions {
     }
 
     Collations collations() {
-        return catalog.collations(); }
+        return catalog.collations();
+    }
 
-Catalog catalog() { return catalog; }
+    Catalog catalog() {
+        return catalog;
+    }
 
     ParameterTypes parameters() {
         return parameters;

@@ -62,10 +62,17 @@ final class NumericFunctions {
         table.scalar("log log10(numeric)").as("log(10, $1)");
         table.scalar("log(numeric, numeric) numeric")
                 .java((Number a, Number b) -> Transcendentals.log(Numerics.finite(a), Numerics.finite(b)));
-        table.scalar("power pow ^(numeric, numeric)").by(site -> site.call("#power", site.at(0), site.at(1), new Expr.Constant(site.functions().catalog().sourceVersion() >= 16, SqlType.BOOL)));
-table.scalar("#power(numeric, numeric, bool) numeric").java((Number a, Number b, Boolean significant) -> Transcendentals.power(Numerics.finite(a), Numerics.finite(b), significant));
+        table.scalar("power pow ^(numeric, numeric)")
+                .by(site -> site.call(
+                        "#power",
+                        site.at(0),
+                        site.at(1),
+                        new Expr.Constant(site.functions().catalog().sourceVersion() >= 16, SqlType.BOOL)));
+        table.scalar("#power(numeric, numeric, bool) numeric")
+                .java((Number a, Number b, Boolean significant) ->
+                        Transcendentals.power(Numerics.finite(a), Numerics.finite(b), significant));
 
-table.scalar("width_bucket(T, T, T, int4) int4")
+        table.scalar("width_bucket(T, T, T, int4) int4")
                 .over("numeric float8")
                 .java((Number value, Number from, Number to, Long count) -> Buckets.of(value, from, to, count));
         table.scalar("width_bucket(E, E[])")

@@ -1,29 +1,22 @@
 package io.tidewater.dialect.function;
 
 import com.google.common.base.CharMatcher;
-
-import io.tidewater.pgwire.sql.Quoting;
-
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.EngineErrors;
-import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Texts;
-import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.UserType;
 import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
-import java.util.Objects;
 
 /** What tools use to read the catalog, and the functions that belong to no family. */
 final class SystemFunctions {
@@ -46,14 +39,15 @@ final class SystemFunctions {
                         Expr.integer(site.arguments().size()),
                         site.call("num_nulls", site.arguments().toArray(Expr[]::new))));
         table.scalar("gen_random_uuid() uuid").sql("gen_random_uuid()", Operation.Trait.VOLATILE);
-        
 
-table.scalar("format_type(oid, int4)").as("""
+        table.scalar("format_type(oid, int4)").as("""
         CASE WHEN $1 IS NOT NULL THEN coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text, '???') END""");
         table.scalar("#type_name(oid, int4) text")
-                .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue()).map(type -> SqlTypes.format(type, modifier.intValue())).orElse(null));
+                .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue())
+                        .map(type -> SqlTypes.format(type, modifier.intValue()))
+                        .orElse(null));
 
-// The server defines this again, as an object that maps ids to names and names to ids.
+        // The server defines this again, as an object that maps ids to names and names to ids.
         table.scalar("#user_types()").as("'{}'::json");
         table.scalar("pg_size_pretty(numeric)").as("pg_size_pretty(\"#whole_size\"($1))");
         table.scalar("#whole_size(numeric) int8").java((Number bytes) -> {
@@ -86,13 +80,15 @@ table.scalar("format_type(oid, int4)").as("""
                     .toList();
             return fromEnd <= parts.size() ? parts.get(parts.size() - fromEnd.intValue()) : null;
         });
-        table.scalar("#on_path(text, text[], text[]) text").java((String name, List<String> schemas, List<String> hidden) -> schemas.stream()
- .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
- .filter(prefix -> name.startsWith(prefix) && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
- .map(prefix -> name.substring(prefix.length()))
- .findFirst()
- .orElse(name));
-table.scalar("#fixed_id(text) oid")
+        table.scalar("#on_path(text, text[], text[]) text")
+                .java((String name, List<String> schemas, List<String> hidden) -> schemas.stream()
+                        .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
+                        .filter(prefix -> name.startsWith(prefix)
+                                && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
+                        .map(prefix -> name.substring(prefix.length()))
+                        .findFirst()
+                        .orElse(name));
+        table.scalar("#fixed_id(text) oid")
                 .java((String name) -> name.matches("\\d{1,10}")
                         ? Long.valueOf(name)
                         : CatalogIds.BY_NAME.get(name.replaceFirst("^pg_catalog\\.", "")));
@@ -126,7 +122,8 @@ table.scalar("#fixed_id(text) oid")
         });
         table.scalar("#user_type_name(text) text").java((String name) -> {
             TypeName parsed = TypeName.parse(name);
-            return (parsed.schema() == null ? "" : Quoting.identifierIfNeeded(parsed.schema()) + ".") + Quoting.identifierIfNeeded(parsed.name())
+            return (parsed.schema() == null ? "" : Quoting.identifierIfNeeded(parsed.schema()) + ".")
+                    + Quoting.identifierIfNeeded(parsed.name())
                     + (parsed.array() ? "[]" : "");
         });
         table.scalar("#read_regtype(text)")

@@ -43,8 +43,13 @@ public final class TextForms {
                 && type.identity() instanceof PrintedType printed
                 && printed.typeName().startsWith("reg")) {
             // Capture reads names with no schema on its path.
-            return Core.relabel(functions.call("#on_path", Core.relabel(slot, SqlType.TEXT),
- new Expr.Constant(functions.catalog().searchedSchemas(), SqlType.TEXT.array()), new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array())), type);
+            return Core.relabel(
+                    functions.call(
+                            "#on_path",
+                            Core.relabel(slot, SqlType.TEXT),
+                            new Expr.Constant(functions.catalog().searchedSchemas(), SqlType.TEXT.array()),
+                            new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array())),
+                    type);
         }
         if (type.scalar().is(Kind.OPAQUE) && OpaqueFunctions.dependsOnZone(functions, type.scalar())) {
             Expr text = OpaqueFunctions.inSessionZone(functions, slot, type.scalar());

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.pgwire.codec.TimeZones;
-
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -13,6 +11,7 @@ import io.tidewater.dialect.value.TimeField;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgwire.codec.TimeZones;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Optional;
@@ -83,8 +82,11 @@ final class TimeFieldFunctions {
                 .by(site -> truncate(site, site.functions().zone(), site.at(1), SqlType.TIMESTAMPTZ));
         table.scalar("date_trunc(text, timestamptz, text)")
                 .by(site -> truncate(
-                        site, site.call("#region", TimeOperators.zone(site, site.at(2), site.at(1))), site.at(1), SqlType.TIMESTAMPTZ));
-table.scalar("#region(text) text").java((String zone) -> TimeZones.regionOf(zone));
+                        site,
+                        site.call("#region", TimeOperators.zone(site, site.at(2), site.at(1))),
+                        site.at(1),
+                        SqlType.TIMESTAMPTZ));
+        table.scalar("#region(text) text").java((String zone) -> TimeZones.regionOf(zone));
         table.scalar("date_trunc(text, interval) interval")
                 .java((String unit, Interval span) -> TimeField.of(unit).truncate(span));
         table.scalar("#trunc(text, timestamptz, text) timestamptz")

@@ -123,9 +123,10 @@ public sealed interface Expr
 
     /** The text that the server computes for a function of texts that are known early. */
     record Hosted(String function, List<Expr> arguments) implements Expr {
-public boolean sleeps() {
-    return function.equals("pg_sleep");
-}
+        public boolean sleeps() {
+            return function.equals("pg_sleep");
+        }
+
         @Override
         public SqlType type() {
             return SqlType.TEXT;

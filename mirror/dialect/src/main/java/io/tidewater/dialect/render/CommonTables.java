@@ -66,7 +66,7 @@ final class CommonTables {
     }
 
     /** Writes a grouping or a subquery, as a table of its own if it lies deep. Within a correlated subquery the engine mishandles such a table. */
-String deeper(Plan step, boolean withinCorrelated, Supplier<String> writer) {
+    String deeper(Plan step, boolean withinCorrelated, Supplier<String> writer) {
         int outer = depth;
         boolean parts = outer >= USUAL_DEPTH && !withinCorrelated && isIndependent(step);
         if (!parts && outer >= MAX_DEPTH) {

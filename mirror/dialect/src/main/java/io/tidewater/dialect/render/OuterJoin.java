@@ -26,8 +26,9 @@ import java.util.stream.Stream;
  */
 record OuterJoin(Plan.Join join, List<Expr> joining, List<Expr> later) {
     static OuterJoin of(Plan.Join join) {
-        List<Expr> on = Stream.concat(join.on().stream(), join.on().stream().flatMap(OuterJoin::sharedByAlternatives)).toList();
-Optional<Expr> equality = on.stream()
+        List<Expr> on = Stream.concat(join.on().stream(), join.on().stream().flatMap(OuterJoin::sharedByAlternatives))
+                .toList();
+        Optional<Expr> equality = on.stream()
                 .filter(test -> isEquality(test) && compares(test, join))
                 .min(Comparator.comparing(test -> test.isCallOf(Core.NOT)));
         if (join.type() == Source.JoinType.INNER || equality.isEmpty() || join.isLateral()) {
@@ -104,14 +105,17 @@ Optional<Expr> equality = on.stream()
     }
 
     /** The equalities that each term of an OR demands. */
-private static Stream<Expr> sharedByAlternatives(Expr test) {
-    return !test.isCallOf(Core.OR)
-            ? Stream.empty()
-            : Core.conjuncts(test.children().getFirst()).stream()
-                    .filter(part -> isEquality(part) && part.isRepeatable() && test.children().stream().allMatch(term -> Core.conjuncts(term).contains(part)));
-}
+    private static Stream<Expr> sharedByAlternatives(Expr test) {
+        return !test.isCallOf(Core.OR)
+                ? Stream.empty()
+                : Core.conjuncts(test.children().getFirst()).stream()
+                        .filter(part -> isEquality(part)
+                                && part.isRepeatable()
+                                && test.children().stream()
+                                        .allMatch(term -> Core.conjuncts(term).contains(part)));
+    }
 
-private static boolean isEquality(Expr test) {
+    private static boolean isEquality(Expr test) {
         return Comparison.of(test).equals(Optional.of(Comparison.EQUAL))
                 || (test.isCallOf(Core.NOT) && test.children().getFirst().isCallOf(Core.IS_DISTINCT));
     }

@@ -80,7 +80,8 @@ public final class PlanWriter {
     }
 
     String subquery(Plan.Select query) {
-        return outerValues.within(query, () -> commonTables.deeper(query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query)));
+        return outerValues.within(
+                query, () -> commonTables.deeper(query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query)));
     }
 
     static String clause(String keyword, String content) {
@@ -132,7 +133,10 @@ public final class PlanWriter {
         return switch (plan) {
             case Plan.Select select -> select(Partitions.keptApart(select));
             case Plan.Grouping grouping ->
-                commonTables.deeper(grouping, outerValues.isWithinCorrelated(), () -> CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream()
+                commonTables.deeper(
+                        grouping,
+                        outerValues.isWithinCorrelated(),
+                        () -> CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream()
                                 .map(this::grouping)
                                 .collect(Collectors.joining(" UNION ALL ")));
 
@@ -149,7 +153,9 @@ public final class PlanWriter {
     private String select(Plan.Select select) {
         Plan.Arrangement arrangement = select.arrangement();
         String outputs = projections(select.outputs().stream()
-                .filter(output -> used.containsKey(output.slot()) || Core.returnsSet(output.value()) || output.value().contains(part -> part instanceof Expr.Hosted call && call.sleeps()))
+                .filter(output -> used.containsKey(output.slot())
+                        || Core.returnsSet(output.value())
+                        || output.value().contains(part -> part instanceof Expr.Hosted call && call.sleeps()))
                 .toList());
         String distinct = expressions.keys(arrangement.distinctOn());
         String order = clause(

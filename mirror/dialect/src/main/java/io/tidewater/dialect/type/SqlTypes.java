@@ -1,10 +1,8 @@
 package io.tidewater.dialect.type;
 
 import com.google.common.collect.ImmutableMap;
-
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgType;
-
 import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.TypeIdentity;
 import io.tidewater.pgwire.UserType;
@@ -25,9 +23,10 @@ public final class SqlTypes {
     private static final String UNLABELLED_ENUM = "enum ";
 
     /** The bit of each in an interval's modifier. */
-private static final ImmutableMap<String, Integer> INTERVAL_FIELDS = ImmutableMap.of("year", 2, "month", 1, "day", 3, "hour", 10, "minute", 11, "second", 12);
+    private static final ImmutableMap<String, Integer> INTERVAL_FIELDS =
+            ImmutableMap.of("year", 2, "month", 1, "day", 3, "hour", 10, "minute", 11, "second", 12);
 
-private static final List<SqlType> BUILT_IN = new ArrayList<>();
+    private static final List<SqlType> BUILT_IN = new ArrayList<>();
     private static final Map<String, SqlType> BY_NAME = new HashMap<>();
     private static final Map<Integer, SqlType> BY_OID = new HashMap<>();
 
@@ -69,26 +68,31 @@ private static final List<SqlType> BUILT_IN = new ArrayList<>();
     }
 
     /** The name that {@code format_type} gives a built-in type with this {@code atttypmod}. */
-public static String format(SqlType type, int modifier) {
-    TypeIdentity identity = type.scalar().identity();
-    if (modifier < 0) {
-        return type.toString();
-    } else if (!type.scalar().equals(type)) {
-        return format(type.scalar(), modifier) + "[]";
-    } else if (type.is(Kind.INTERVAL)) {
-        int digits = modifier & 0xffff;
-        List<String> fields = INTERVAL_FIELDS.entrySet().stream().filter(field -> (modifier >> 16 >> field.getValue() & 1) == 1).map(Map.Entry::getKey).toList();
-        String range = fields.isEmpty() || fields.size() == INTERVAL_FIELDS.size() ? "" : " " + fields.getFirst() + (fields.size() == 1 ? "" : " to " + fields.getLast());
-        return type + range + (digits == 0xffff ? "" : "(" + digits + ")");
-    } else if (identity == PrintedType.TIMETZ) {
-        return type.toString().replaceFirst(" ", "(" + modifier + ") ");
-    } else if (identity == PrintedType.BIT || identity == PrintedType.VARBIT) {
-        return type + "(" + modifier + ")";
+    public static String format(SqlType type, int modifier) {
+        TypeIdentity identity = type.scalar().identity();
+        if (modifier < 0) {
+            return type.toString();
+        } else if (!type.scalar().equals(type)) {
+            return format(type.scalar(), modifier) + "[]";
+        } else if (type.is(Kind.INTERVAL)) {
+            int digits = modifier & 0xffff;
+            List<String> fields = INTERVAL_FIELDS.entrySet().stream()
+                    .filter(field -> (modifier >> 16 >> field.getValue() & 1) == 1)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            String range = fields.isEmpty() || fields.size() == INTERVAL_FIELDS.size()
+                    ? ""
+                    : " " + fields.getFirst() + (fields.size() == 1 ? "" : " to " + fields.getLast());
+            return type + range + (digits == 0xffff ? "" : "(" + digits + ")");
+        } else if (identity == PrintedType.TIMETZ) {
+            return type.toString().replaceFirst(" ", "(" + modifier + ") ");
+        } else if (identity == PrintedType.BIT || identity == PrintedType.VARBIT) {
+            return type + "(" + modifier + ")";
+        }
+        return identity instanceof PgType known ? new DataType(known, modifier).toString() : type.toString();
     }
-    return identity instanceof PgType known ? new DataType(known, modifier).toString() : type.toString();
-}
 
-static SqlType parse(String text) {
+    static SqlType parse(String text) {
         if (BY_NAME.containsKey(text)) {
             return BY_NAME.get(text);
         } else if (text.startsWith(UNLABELLED_ENUM)) {

@@ -1,7 +1,5 @@
 package io.tidewater.dialect.value;
 
-import java.util.regex.Pattern;
-
 import com.google.common.math.LongMath;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
@@ -17,6 +15,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** Calendar arithmetic on microseconds since 1970. The greatest long and its negation are the infinities. */
 public final class Timestamps {
@@ -35,9 +34,10 @@ public final class Timestamps {
     private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
     /** What PostgreSQL may know and the JDK does not: POSIX rules, distant offsets, and a few files. */
-private static final Pattern UNREAD_ZONE = Pattern.compile("(?i)([a-z]*|<[^>]*>)[+-]?\\d.*|posix(/.*|rules)|roc|factory|localtime");
+    private static final Pattern UNREAD_ZONE =
+            Pattern.compile("(?i)([a-z]*|<[^>]*>)[+-]?\\d.*|posix(/.*|rules)|roc|factory|localtime");
 
-private Timestamps() {}
+    private Timestamps() {}
 
     public static boolean isFinite(long micros) {
         return micros > -INFINITY && micros < INFINITY;
@@ -111,7 +111,10 @@ private Timestamps() {}
     /** The Java id of the zone that PostgreSQL knows by a name. */
     public static String zoneId(String name) {
         return TimeZones.find(name)
-                .orElseThrow(() -> UNREAD_ZONE.matcher(name).matches() ? PgException.unsupported("the time zone \"" + name + "\"") : new PgException(SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized"))
+                .orElseThrow(() -> UNREAD_ZONE.matcher(name).matches()
+                        ? PgException.unsupported("the time zone \"" + name + "\"")
+                        : new PgException(
+                                SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized"))
                 .getId();
     }
 

@@ -54,7 +54,7 @@ public final class Transcendentals {
     }
 
     /** @param significant whether a whole power has 16 significant digits, as from version 16 on, and not 16 decimals */
-public static BigDecimal power(BigDecimal base, BigDecimal exponent, boolean significant) {
+    public static BigDecimal power(BigDecimal base, BigDecimal exponent, boolean significant) {
         boolean whole = exponent.stripTrailingZeros().scale() <= 0;
         checkPower(base.signum(), exponent.signum(), whole);
         if (whole) {
@@ -62,7 +62,9 @@ public static BigDecimal power(BigDecimal base, BigDecimal exponent, boolean sig
                 throw PgException.unsupported("a numeric power of more than " + MAX_EXACT_POWER_DIGITS + " digits");
             }
             BigDecimal product = base.pow(exponent.abs().intValue());
-            int scale = significant ? scale((int) (exponent.intValue() * roughLog10(base)), base, exponent) : scale(0, base);
+            int scale = significant
+                    ? scale((int) (exponent.intValue() * roughLog10(base)), base, exponent)
+                    : scale(0, base);
             return exponent.signum() < 0
                     ? BigDecimal.ONE.divide(product, scale, RoundingMode.HALF_UP)
                     : product.setScale(scale, RoundingMode.HALF_UP);
@@ -113,15 +115,18 @@ public static BigDecimal power(BigDecimal base, BigDecimal exponent, boolean sig
     }
 
     /** From the first four groups of digits; 0 for zero. */
-private static double roughLog10(BigDecimal value) {
-    if (value.signum() == 0) {
-        return 0;
+    private static double roughLog10(BigDecimal value) {
+        if (value.signum() == 0) {
+            return 0;
+        }
+        int dropped = Math.max(
+                        Numerics.weight(value) - 3,
+                        Math.floorDiv(-value.stripTrailingZeros().scale(), Numerics.GROUP))
+                * Numerics.GROUP;
+        return Math.log10((double) value.abs().scaleByPowerOfTen(-dropped).longValue()) + dropped;
     }
-    int dropped = Math.max(Numerics.weight(value) - 3, Math.floorDiv(-value.stripTrailingZeros().scale(), Numerics.GROUP)) * Numerics.GROUP;
-    return Math.log10((double) value.abs().scaleByPowerOfTen(-dropped).longValue()) + dropped;
-}
 
-private static int magnitudeOfLn(BigDecimal value) {
+    private static int magnitudeOfLn(BigDecimal value) {
         checkLogarithm(value.signum());
         BigDecimal excess = value.subtract(BigDecimal.ONE);
         if (excess.abs().compareTo(NEAR) <= 0) {

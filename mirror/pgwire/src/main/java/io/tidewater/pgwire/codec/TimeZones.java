@@ -38,11 +38,11 @@ public final class TimeZones {
     }
 
     /** For the id of an abbreviation that follows a region, that of the region with its summers. Any other id stays. */
-public static String regionOf(String id) {
-    return ZoneAbbreviations.regionOf(id);
-}
+    public static String regionOf(String id) {
+        return ZoneAbbreviations.regionOf(id);
+    }
 
-/** The release of the time zone database that every answer follows, such as {@code 2026a}. It comes with the JDK. */
+    /** The release of the time zone database that every answer follows, such as {@code 2026a}. It comes with the JDK. */
     public static String release() {
         return ZoneRulesProvider.getVersions("UTC").lastKey();
     }

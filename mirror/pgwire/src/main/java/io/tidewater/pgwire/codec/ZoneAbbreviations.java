@@ -61,10 +61,10 @@ final class ZoneAbbreviations {
     }
 
     static String regionOf(String id) {
-    return id.equals(MOSCOW) ? "Europe/Moscow" : id;
-}
+        return id.equals(MOSCOW) ? "Europe/Moscow" : id;
+    }
 
-static ZoneId ofId(String id) {
+    static ZoneId ofId(String id) {
         return id.equals(MOSCOW) ? MoscowStandard.ZONE : ZoneId.of(id);
     }
 

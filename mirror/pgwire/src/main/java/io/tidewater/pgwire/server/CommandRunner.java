@@ -92,14 +92,15 @@ final class CommandRunner {
         }
         settings.resetAll();
         names.closeStatements();
-session.discard(); }
+        session.discard();
+    }
 
     private void prepare(String name, List<PgType> types, String sql) {
         client.startStatement(session);
         try {
             Prepared prepared = Prepared.OfSession.of(session, sql, types);
-names.addStatement(name, prepared);
-transaction.afterPreparing(prepared);
+            names.addStatement(name, prepared);
+            transaction.afterPreparing(prepared);
         } finally {
             client.endStatement();
         }

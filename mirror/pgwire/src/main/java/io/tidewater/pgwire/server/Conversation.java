@@ -35,9 +35,9 @@ final class Conversation {
     private final PortalRunner portals;
     private final BiConsumer<String, String> reportParameter;
     /** What was parsed since the last Sync, and has not been bound. */
-private @Nullable Prepared parsed;
+    private @Nullable Prepared parsed;
 
-private boolean skippingToSync;
+    private boolean skippingToSync;
     private boolean reportedStandby;
     /**
      * Drivers send BEGIN by itself, with the first statement right behind it. Its reply then travels with that
@@ -102,10 +102,11 @@ private boolean skippingToSync;
             in.requireBody();
         }
         if ("QPBE".indexOf(type) >= 0) {
-    session.noteMessage();
-    transaction.start();
-}
-switch (type) { case 'Q' -> query();
+            session.noteMessage();
+            transaction.start();
+        }
+        switch (type) {
+            case 'Q' -> query();
             case 'P' -> parse();
             case 'B' -> bind();
             case 'D' -> describe();
@@ -130,11 +131,11 @@ switch (type) { case 'Q' -> query();
             transaction.commitIfImplicit();
         }
         if (statements.size() > 1) {
-    statements.forEach(this::checkSyntax);
-}
-for (int i = 0; i < statements.size(); i++) {
-transaction.start();
-Prepared prepared = prepare(statements.get(i), List.of());
+            statements.forEach(this::checkSyntax);
+        }
+        for (int i = 0; i < statements.size(); i++) {
+            transaction.start();
+            Prepared prepared = prepare(statements.get(i), List.of());
             Portal portal = names.portalToBind("");
             portal.bind(prepared);
 
@@ -152,44 +153,45 @@ Prepared prepared = prepare(statements.get(i), List.of());
     }
 
     /** PostgreSQL reads the whole message first, so nothing is committed ahead of a syntax error. */
-private void checkSyntax(Lexer.Span span) {
-    client.startStatement(session);
-    try {
-        client.needMemory(bytesToParse(span));
-        SessionCommand command = SessionCommand.parse(span.sql()).orElse(null);
-        if (command == null || command instanceof SessionCommand.Prepare) {
-            session.checkSyntax(command instanceof SessionCommand.Prepare prepare ? prepare.statement() : span.sql());
-        }
-    } catch (PgException e) {
-        if (e.state() == SqlState.SYNTAX_ERROR) {
-            throw inMessage(e, span);
-        }
-    } finally {
-        client.endStatement();
-    }
-}
-
-private static long bytesToParse(Lexer.Span span) {
-    return (long) COPIES_OF_SQL * span.sql().length() + (long) BYTES_TO_PARSE_A_TOKEN * span.tokens();
-}
-
-private static PgException inMessage(PgException error, Lexer.Span span) {
-    return error.position() > 0 ? error.at(error.position() - 1 + span.offset()) : error;
-}
-
-private void sync() {
-    if (parsed != null && transaction.inBlock()) {
+    private void checkSyntax(Lexer.Span span) {
         client.startStatement(session);
         try {
-            transaction.afterPreparing(parsed);
+            client.needMemory(bytesToParse(span));
+            SessionCommand command = SessionCommand.parse(span.sql()).orElse(null);
+            if (command == null || command instanceof SessionCommand.Prepare) {
+                session.checkSyntax(
+                        command instanceof SessionCommand.Prepare prepare ? prepare.statement() : span.sql());
+            }
+        } catch (PgException e) {
+            if (e.state() == SqlState.SYNTAX_ERROR) {
+                throw inMessage(e, span);
+            }
         } finally {
             client.endStatement();
         }
     }
-    transaction.commitIfImplicit();
-}
 
-private void parse() {
+    private static long bytesToParse(Lexer.Span span) {
+        return (long) COPIES_OF_SQL * span.sql().length() + (long) BYTES_TO_PARSE_A_TOKEN * span.tokens();
+    }
+
+    private static PgException inMessage(PgException error, Lexer.Span span) {
+        return error.position() > 0 ? error.at(error.position() - 1 + span.offset()) : error;
+    }
+
+    private void sync() {
+        if (parsed != null && transaction.inBlock()) {
+            client.startStatement(session);
+            try {
+                transaction.afterPreparing(parsed);
+            } finally {
+                client.endStatement();
+            }
+        }
+        transaction.commitIfImplicit();
+    }
+
+    private void parse() {
         String name = in.readString();
         List<Lexer.Span> statements = Lexer.split(in.readString());
         List<PgType> types = new ArrayList<>();
@@ -210,7 +212,7 @@ private void parse() {
                 name,
                 statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types));
         parsed = names.statement(name);
-out.send(MessageWriter.PARSE_COMPLETE);
+        out.send(MessageWriter.PARSE_COMPLETE);
     }
 
     private Prepared prepare(Lexer.Span span, List<PgType> declaredTypes) {
@@ -245,7 +247,7 @@ out.send(MessageWriter.PARSE_COMPLETE);
                 names.statementToBind(in.readString()), in, client.settings().zone());
         portal.parameters.readTextAs(client.settings().state().inputStyle());
         parsed = null;
-out.send(MessageWriter.BIND_COMPLETE);
+        out.send(MessageWriter.BIND_COMPLETE);
     }
 
     private void describe() {
@@ -293,7 +295,7 @@ out.send(MessageWriter.BIND_COMPLETE);
 
     private void ready() throws IOException {
         skippingToSync = false;
-parsed = null;
+        parsed = null;
         names.endExchange();
         client.settings().reportChanges(reportParameter);
         if (session.isStandby() != reportedStandby) {

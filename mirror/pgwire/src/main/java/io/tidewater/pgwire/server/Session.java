@@ -23,23 +23,23 @@ public interface Session extends AutoCloseable {
     Statement prepare(String sql, List<PgType> declaredTypes);
 
     /** Throws 42601 if that is all that {@link #prepare} could make of the statement, whatever ran before it. */
-default void checkSyntax(String sql) {}
+    default void checkSyntax(String sql) {}
 
-/** A message has come that parses, binds or runs statements. That is when they start. */
-default void noteMessage() {}
+    /** A message has come that parses, binds or runs statements. That is when they start. */
+    default void noteMessage() {}
 
-/** A transaction starts with the last message, which may be long before {@link #begin}. */
-default void noteTransaction() {}
+    /** A transaction starts with the last message, which may be long before {@link #begin}. */
+    default void noteTransaction() {}
 
-/** Returns what undoes all that the session keeps from now on, should the client roll back to here. */
-default Runnable savepoint() {
-    return () -> {};
-}
+    /** Returns what undoes all that the session keeps from now on, should the client roll back to here. */
+    default Runnable savepoint() {
+        return () -> {};
+    }
 
-/** Forgets all that outlives a transaction, for {@code DISCARD ALL}. */
-default void discard() {}
+    /** Forgets all that outlives a transaction, for {@code DISCARD ALL}. */
+    default void discard() {}
 
-/** Called just before a transaction's first statement runs, when its mode can no longer change. */
+    /** Called just before a transaction's first statement runs, when its mode can no longer change. */
     void begin(TransactionMode mode);
 
     /** Ends the transaction even if it throws: no rollback follows. */

@@ -19,6 +19,6 @@ public interface Statement {
     /** Runs the statement. The parameters stay valid until it has completed, or its rows have been closed. */
     Result execute(Values parameters);
 
-/** It was prepared in a block that keeps one snapshot, and has perhaps not run. In PostgreSQL a query then takes that snapshot. */
-default void fixSnapshot() {}
+    /** It was prepared in a block that keeps one snapshot, and has perhaps not run. In PostgreSQL a query then takes that snapshot. */
+    default void fixSnapshot() {}
 }

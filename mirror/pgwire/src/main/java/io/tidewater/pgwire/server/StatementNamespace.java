@@ -18,10 +18,10 @@ final class StatementNamespace {
     private final Map<String, Portal> portals = new HashMap<>();
     private final Map<String, Long> portalBytes = new HashMap<>();
     private final Map<String, Long> portalNumbers = new HashMap<>();
-private final Portal unnamed = new Portal();
+    private final Portal unnamed = new Portal();
     private final MemoryBudget.Account memory;
     private long portalsMade;
-private long nextStatementBytes;
+    private long nextStatementBytes;
     private Unnamed unnamedStatement = Unnamed.KEPT;
 
     /** An unnamed statement that there is no room to keep may run once, on the memory that it was parsed with. */
@@ -125,7 +125,7 @@ private long nextStatementBytes;
         }
         checkRoom(portals, MAX_PORTALS, "portals");
         portalNumbers.put(name, ++portalsMade);
-return portals.computeIfAbsent(name, _ -> new Portal());
+        return portals.computeIfAbsent(name, _ -> new Portal());
     }
 
     Portal portal(String name) {
@@ -138,25 +138,26 @@ return portals.computeIfAbsent(name, _ -> new Portal());
 
     void closePortal(String name) {
         Portal portal = name.isEmpty() ? unnamed : portals.remove(name);
-        if (portal != null) { portal.close();
-portalNumbers.remove(name);
+        if (portal != null) {
+            portal.close();
+            portalNumbers.remove(name);
             memory.letGo(Objects.requireNonNullElse(portalBytes.remove(name), 0L));
         }
     }
 
     /** Returns what closes the named portals that are made from now on. */
-Runnable savepoint() {
-    long earlier = portalsMade;
-    return () -> List.copyOf(portals.keySet()).stream()
-            .filter(name -> portalNumbers.getOrDefault(name, 0L) > earlier)
-            .forEach(this::closePortal);
-}
+    Runnable savepoint() {
+        long earlier = portalsMade;
+        return () -> List.copyOf(portals.keySet()).stream()
+                .filter(name -> portalNumbers.getOrDefault(name, 0L) > earlier)
+                .forEach(this::closePortal);
+    }
 
-void closePortals() {
+    void closePortals() {
         unnamed.close();
         portals.values().forEach(Portal::close);
         portals.clear();
-portalNumbers.clear();
+        portalNumbers.clear();
         portalBytes.values().forEach(memory::letGo);
         portalBytes.clear();
     }

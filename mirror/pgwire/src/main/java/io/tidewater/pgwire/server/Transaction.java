@@ -44,7 +44,7 @@ final class Transaction {
     private Status status = Status.IMPLICIT;
     private @Nullable TransactionMode mode;
     private boolean started;
-private boolean sessionBegun;
+    private boolean sessionBegun;
 
     Transaction(Client client, Session session, StatementNamespace names) {
         this.client = client;
@@ -73,21 +73,21 @@ private boolean sessionBegun;
     }
 
     /** Any statement starts a transaction, if none is under way. */
-void start() {
-    if (!started) {
-        started = true;
-        session.noteTransaction();
+    void start() {
+        if (!started) {
+            started = true;
+            session.noteTransaction();
+        }
     }
-}
 
-void afterPreparing(Prepared prepared) {
-    if (status == Status.BLOCK && mode().isolation().keepsSnapshot() && prepared instanceof Prepared.OfSession it) {
-        enterSession();
-        it.statement().fixSnapshot();
+    void afterPreparing(Prepared prepared) {
+        if (status == Status.BLOCK && mode().isolation().keepsSnapshot() && prepared instanceof Prepared.OfSession it) {
+            enterSession();
+            it.statement().fixSnapshot();
+        }
     }
-}
 
-/** Lets the session run a statement. */
+    /** Lets the session run a statement. */
     void enterSession() {
         if (!sessionBegun) {
             mode = mode();
@@ -128,7 +128,7 @@ void afterPreparing(Prepared prepared) {
         if (command.chain()) {
             status = Status.BLOCK;
             mode = ended;
-start();
+            start();
         }
         return commit ? COMMITTED : ROLLED_BACK;
     }
@@ -154,8 +154,8 @@ start();
     void finish(boolean commit) {
         status = Status.IMPLICIT;
         mode = null;
-started = false;
-savepoints.clear();
+        started = false;
+        savepoints.clear();
         boolean committed = false;
         try {
             leaveSession(commit);
@@ -198,8 +198,8 @@ savepoints.clear();
         requireBlock("ROLLBACK TO SAVEPOINT");
         savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
         client.settings().restore(savepoints.getLast().settings());
-savepoints.getLast().undoPortals().run();
-savepoints.getLast().undoSession().run();
+        savepoints.getLast().undoPortals().run();
+        savepoints.getLast().undoSession().run();
         status = Status.BLOCK;
     }
 

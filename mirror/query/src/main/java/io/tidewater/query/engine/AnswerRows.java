@@ -97,10 +97,10 @@ public final class AnswerRows implements Result.Rows {
     }
 
     public boolean hasNext() {
-    return loadRow();
-}
+        return loadRow();
+    }
 
-private boolean loadRow() {
+    private boolean loadRow() {
         while (row == size) {
             Batch batch = answer.next();
             if (batch == null) {

@@ -1,7 +1,5 @@
 package io.tidewater.query.server;
 
-import java.util.Optional;
-
 import static java.util.stream.Collectors.joining;
 
 import io.tidewater.pgwire.PgException;
@@ -12,6 +10,7 @@ import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TokenCursor;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +25,16 @@ sealed interface Command {
     record Declare(String cursor, boolean withHold, boolean noScroll, String query) implements Command {}
 
     /** {@code FETCH}, or {@code MOVE} if it only passes over the rows. A negative count goes backward. */
-record Fetch(String cursor, Way way, long count, boolean move) implements Command {}
+    record Fetch(String cursor, Way way, long count, boolean move) implements Command {}
 
-enum Way {
-    /** So many rows. */
-    FORWARD,
-    /** The one row that lies so far on. */
-    RELATIVE,
-    /** The one row of this number. */
-    ABSOLUTE
-}
+    enum Way {
+        /** So many rows. */
+        FORWARD,
+        /** The one row that lies so far on. */
+        RELATIVE,
+        /** The one row of this number. */
+        ABSOLUTE
+    }
 
     /** Closes one cursor, or with null all of them. */
     record Close(@Nullable String cursor) implements Command {}
@@ -44,16 +43,16 @@ enum Way {
     record Lock(List<String> tables) implements Command {}
 
     default Optional<String> queryInside() {
-    return switch (this) {
-        case Select select -> Optional.of(select.query);
-        case Copy copy -> Optional.of(copy.query);
-        case Explain explain -> Optional.of(explain.query);
-        case Declare declare -> Optional.of(declare.query);
-        case Fetch _, Close _, Lock _ -> Optional.empty();
-    };
-}
+        return switch (this) {
+            case Select select -> Optional.of(select.query);
+            case Copy copy -> Optional.of(copy.query);
+            case Explain explain -> Optional.of(explain.query);
+            case Declare declare -> Optional.of(declare.query);
+            case Fetch _, Close _, Lock _ -> Optional.empty();
+        };
+    }
 
-static Command parse(String sql) {
+    static Command parse(String sql) {
         return new Parser(TokenCursor.of(sql)).command();
     }
 
@@ -211,8 +210,8 @@ static Command parse(String sql) {
         private Declare declare() {
             String name = tokens.expectIdentifier();
             boolean noScroll = false;
-while (!tokens.acceptKeyword("cursor")) {
-noScroll |= tokens.peekKeyword("no");
+            while (!tokens.acceptKeyword("cursor")) {
+                noScroll |= tokens.peekKeyword("no");
                 if (tokens.peekKeyword("binary")) {
                     throw tokens.unsupported("a BINARY cursor");
                 }
@@ -230,31 +229,34 @@ noScroll |= tokens.peekKeyword("no");
         }
 
         private Fetch fetch(boolean move) {
-    Way way = Way.FORWARD;
-    long count = 1;
-    if (tokens.peek(1).kind() != Token.Kind.END) {
-        if (tokens.peekKeyword("first") || tokens.peekKeyword("last")) {
-            way = Way.ABSOLUTE;
-            count = tokens.next().isKeyword("first") ? 1 : -1;
-        } else if (tokens.peekKeyword("absolute") || tokens.peekKeyword("relative")) {
-            way = tokens.next().isKeyword("absolute") ? Way.ABSOLUTE : Way.RELATIVE;
-            count = tokens.expectInt();
-        } else if (tokens.peekKeyword("next") || tokens.peekKeyword("prior")) {
-            count = tokens.next().isKeyword("next") ? 1 : -1;
-        } else {
-            int sign = !tokens.acceptKeyword("forward") && tokens.acceptKeyword("backward") ? -1 : 1;
-            count = sign * (tokens.acceptKeyword("all") ? Long.MAX_VALUE : tokens.peek().isIdentifier() ? 1 : tokens.expectInt());
+            Way way = Way.FORWARD;
+            long count = 1;
+            if (tokens.peek(1).kind() != Token.Kind.END) {
+                if (tokens.peekKeyword("first") || tokens.peekKeyword("last")) {
+                    way = Way.ABSOLUTE;
+                    count = tokens.next().isKeyword("first") ? 1 : -1;
+                } else if (tokens.peekKeyword("absolute") || tokens.peekKeyword("relative")) {
+                    way = tokens.next().isKeyword("absolute") ? Way.ABSOLUTE : Way.RELATIVE;
+                    count = tokens.expectInt();
+                } else if (tokens.peekKeyword("next") || tokens.peekKeyword("prior")) {
+                    count = tokens.next().isKeyword("next") ? 1 : -1;
+                } else {
+                    int sign = !tokens.acceptKeyword("forward") && tokens.acceptKeyword("backward") ? -1 : 1;
+                    count = sign
+                            * (tokens.acceptKeyword("all")
+                                    ? Long.MAX_VALUE
+                                    : tokens.peek().isIdentifier() ? 1 : tokens.expectInt());
+                }
+                if (!tokens.acceptKeyword("from")) {
+                    tokens.acceptKeyword("in");
+                }
+            }
+            var fetch = new Fetch(tokens.expectIdentifier(), way, count, move);
+            tokens.expectEnd();
+            return fetch;
         }
-        if (!tokens.acceptKeyword("from")) {
-            tokens.acceptKeyword("in");
-        }
-    }
-    var fetch = new Fetch(tokens.expectIdentifier(), way, count, move);
-    tokens.expectEnd();
-    return fetch;
-}
 
-private static PgException readOnly(String command) {
+        private static PgException readOnly(String command) {
             return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
                     .withHint("Send changes to the source database.");
         }

@@ -1,7 +1,5 @@
 package io.tidewater.query.server;
 
-import java.util.function.BooleanSupplier;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
@@ -11,6 +9,7 @@ import io.tidewater.pgwire.server.Result;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,44 +25,44 @@ final class Cursors {
     }
 
     private static final class Cursor {
-    final QueryRows result;
-    final long number;
-    final boolean noScroll;
-    Life life;
-    /** The number of the row that it is on, which is one more than the last once it has passed that. */
-    long position;
+        final QueryRows result;
+        final long number;
+        final boolean noScroll;
+        Life life;
+        /** The number of the row that it is on, which is one more than the last once it has passed that. */
+        long position;
 
-    boolean ended;
+        boolean ended;
 
-    Cursor(QueryRows result, long number, Command.Declare declare) {
-        this.result = result;
-        this.number = number;
-        noScroll = declare.noScroll();
-        life = declare.withHold() ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION;
-    }
-
-    /** Goes to the next row, if taking it succeeds. */
-    boolean advance(BooleanSupplier take) {
-        if (!ended) {
-            ended = !take.getAsBoolean();
-            position++;
+        Cursor(QueryRows result, long number, Command.Declare declare) {
+            this.result = result;
+            this.number = number;
+            noScroll = declare.noScroll();
+            life = declare.withHold() ? Life.SESSION_IF_COMMITTED : Life.TRANSACTION;
         }
-        return !ended;
-    }
 
-    long skip(long rows) {
-        long skipped = 0;
-        while (skipped < rows && advance(result.rows()::skip)) {
-            skipped++;
+        /** Goes to the next row, if taking it succeeds. */
+        boolean advance(BooleanSupplier take) {
+            if (!ended) {
+                ended = !take.getAsBoolean();
+                position++;
+            }
+            return !ended;
         }
-        return skipped;
+
+        long skip(long rows) {
+            long skipped = 0;
+            while (skipped < rows && advance(result.rows()::skip)) {
+                skipped++;
+            }
+            return skipped;
+        }
     }
-}
 
-private final Map<String, Cursor> open = new HashMap<>();
-private long declared;
+    private final Map<String, Cursor> open = new HashMap<>();
+    private long declared;
 
-Result declare(Command.Declare declare, Supplier<QueryRows> query) {
+    Result declare(Command.Declare declare, Supplier<QueryRows> query) {
         if (open.containsKey(declare.cursor())) {
             throw new PgException(SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
         }
@@ -71,9 +70,7 @@ Result declare(Command.Declare declare, Supplier<QueryRows> query) {
             throw new PgException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_CURSORS + " open cursors");
         }
-        open.put(
-                declare.cursor(),
-                new Cursor(query.get(), ++declared, declare));
+        open.put(declare.cursor(), new Cursor(query.get(), ++declared, declare));
         return Result.Done.of("DECLARE CURSOR");
     }
 
@@ -85,31 +82,33 @@ Result declare(Command.Declare declare, Supplier<QueryRows> query) {
 
     Result fetch(Command.Fetch fetch) {
         Cursor cursor = find(fetch.cursor());
-long distance = fetch.way() == Command.Way.ABSOLUTE && fetch.count() >= 0 ? fetch.count() - cursor.position : fetch.count();
-boolean onRow = cursor.position > 0 && !cursor.ended;
-if (distance == 0 && fetch.move() && fetch.way() != Command.Way.ABSOLUTE) {
-    return new Result.Done("MOVE", onRow ? 1 : 0);
-} else if (distance < 0 || (distance == 0 && onRow)) {
-    throw cursor.noScroll
-            ? new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
-            : PgException.unsupported("moving a cursor backward");
-}
-QueryRows result = cursor.result.started();
-result.announce().run();
-long rows = fetch.way() == Command.Way.FORWARD ? distance : Math.min(distance, 1);
-var _ = cursor.skip(distance - rows);
-if (fetch.move()) {
-    return new Result.Done("MOVE", cursor.skip(rows));
-}
-return new Result.Rows() {
-    private long fetched;
+        long distance = fetch.way() == Command.Way.ABSOLUTE && fetch.count() >= 0
+                ? fetch.count() - cursor.position
+                : fetch.count();
+        boolean onRow = cursor.position > 0 && !cursor.ended;
+        if (distance == 0 && fetch.move() && fetch.way() != Command.Way.ABSOLUTE) {
+            return new Result.Done("MOVE", onRow ? 1 : 0);
+        } else if (distance < 0 || (distance == 0 && onRow)) {
+            throw cursor.noScroll
+                    ? new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+                    : PgException.unsupported("moving a cursor backward");
+        }
+        QueryRows result = cursor.result.started();
+        result.announce().run();
+        long rows = fetch.way() == Command.Way.FORWARD ? distance : Math.min(distance, 1);
+        var _ = cursor.skip(distance - rows);
+        if (fetch.move()) {
+            return new Result.Done("MOVE", cursor.skip(rows));
+        }
+        return new Result.Rows() {
+            private long fetched;
 
-    @Override
-    public boolean next(RowWriter row) {
-        return fetched++ < rows && cursor.advance(() -> result.next(row));
-    }
+            @Override
+            public boolean next(RowWriter row) {
+                return fetched++ < rows && cursor.advance(() -> result.next(row));
+            }
 
-@Override
+            @Override
             public Result.Done done(long rowsSent) {
                 return new Result.Done("FETCH", rowsSent);
             }
@@ -129,21 +128,21 @@ return new Result.Rows() {
     }
 
     /** Returns what closes the cursors that are declared from now on. */
-Runnable savepoint() {
-    long earlier = declared;
-    return () -> closeIf(cursor -> cursor.number > earlier);
-}
+    Runnable savepoint() {
+        long earlier = declared;
+        return () -> closeIf(cursor -> cursor.number > earlier);
+    }
 
-void endTransaction(boolean committed) {
-    closeIf(cursor -> cursor.life == Life.TRANSACTION || (cursor.life == Life.SESSION_IF_COMMITTED && !committed));
-    open.values().forEach(cursor -> cursor.life = Life.SESSION);
-}
+    void endTransaction(boolean committed) {
+        closeIf(cursor -> cursor.life == Life.TRANSACTION || (cursor.life == Life.SESSION_IF_COMMITTED && !committed));
+        open.values().forEach(cursor -> cursor.life = Life.SESSION);
+    }
 
-private void closeIf(Predicate<Cursor> ends) {
-    open.values().removeIf(cursor -> {
-        boolean ending = ends.test(cursor);
+    private void closeIf(Predicate<Cursor> ends) {
+        open.values().removeIf(cursor -> {
+            boolean ending = ends.test(cursor);
 
-if (ending) {
+            if (ending) {
                 cursor.result.close();
             }
             return ending;

@@ -1,10 +1,6 @@
 package io.tidewater.query.server;
 
-
-import java.util.function.Function;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
@@ -15,7 +11,6 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
 import io.tidewater.query.duckdb.DuckQuery;
 import io.tidewater.query.engine.Job;
 import io.tidewater.query.system.Mirrored;
@@ -28,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A translation, with its scans tied to mirrored or system tables. All sessions share it. */
@@ -48,7 +44,7 @@ final class QueryPlan {
     private final List<Mirrored> mirrored = new ArrayList<>();
     private final List<Function<Grants, Optional<PgException>>> rules;
 
-private final Optional<KeyLookups.Prepared> lookup;
+    private final Optional<KeyLookups.Prepared> lookup;
     private final Supplier<Optional<LiteralOperands>> literalOperands;
     private volatile boolean brief;
     private volatile boolean hasRun;
@@ -66,13 +62,12 @@ private final Optional<KeyLookups.Prepared> lookup;
             if (table != null) {
                 mirroredScans.add(scan.index());
                 mirrored.add(table);
-                
             }
         }
         rules = translation.guarded().stream()
- .filter(relation -> relation instanceof Relation.SourceView || namespace.mirrored(relation) != null)
- .map(relation -> namespace.rule(relation.schema(), relation.name()))
- .toList();
+                .filter(relation -> relation instanceof Relation.SourceView || namespace.mirrored(relation) != null)
+                .map(relation -> namespace.rule(relation.schema(), relation.name()))
+                .toList();
     }
 
     String sql() {
@@ -149,11 +144,11 @@ private final Optional<KeyLookups.Prepared> lookup;
     }
 
     /** The error for a table or view that it names and that the grants do not cover, even if it reads nothing of that. */
-Optional<PgException> denial(Grants grants) {
-    return rules.stream().flatMap(rule -> rule.apply(grants).stream()).findFirst();
-}
+    Optional<PgException> denial(Grants grants) {
+        return rules.stream().flatMap(rule -> rule.apply(grants).stream()).findFirst();
+    }
 
-List<ScanRequest> requests(Binding binding) {
+    List<ScanRequest> requests(Binding binding) {
         List<ScanRequest> requests = new ArrayList<>();
         for (int i = 0; i < mirrored.size(); i++) {
             ScanPlan scan = translation.scans().get(mirroredScans.get(i));

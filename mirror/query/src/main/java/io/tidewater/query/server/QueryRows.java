@@ -15,29 +15,37 @@ import org.jspecify.annotations.Nullable;
  * @param checkStyle throws if the session has come to want the rows otherwise than they were computed
  * @param onClose takes the query off the list of running ones
  */
-record QueryRows(List<Field> fields, AnswerRows rows, Runnable announce, SettingChanges changes, Runnable checkStyle, Runnable onClose) implements Result.Rows {
-/** These rows, once the client has asked for some. */
-QueryRows started() {
-    try {
-        if (!changes.isEmpty() && rows.hasNext()) {
-            changes.apply();
+record QueryRows(
+        List<Field> fields,
+        AnswerRows rows,
+        Runnable announce,
+        SettingChanges changes,
+        Runnable checkStyle,
+        Runnable onClose)
+        implements Result.Rows {
+    /** These rows, once the client has asked for some. */
+    QueryRows started() {
+        try {
+            if (!changes.isEmpty() && rows.hasNext()) {
+                changes.apply();
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
         }
-    } catch (RuntimeException e) {
-        close();
-        throw e;
+        return this;
     }
-    return this;
-}
+
     @Override
     public boolean next(RowWriter row) {
         checkStyle.run();
-return rows.next(row);
+        return rows.next(row);
     }
 
     @Override
     public Result.@Nullable Run detach(long limit) {
         checkStyle.run();
-return rows.detach(limit);
+        return rows.detach(limit);
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.tidewater.query.server;
 
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
 import io.tidewater.base.Environment;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
@@ -49,7 +47,7 @@ final class QueryRunner implements AutoCloseable {
     private final Supplier<Grants> grants;
     private final Activity.Entry activity;
     private Instant messageArrival = Instant.EPOCH;
-private Instant transactionStart = Instant.EPOCH;
+    private Instant transactionStart = Instant.EPOCH;
 
     QueryRunner(Shared shared, Client client, SessionReads reads) {
         this.shared = shared;
@@ -64,14 +62,14 @@ private Instant transactionStart = Instant.EPOCH;
     }
 
     void noteMessage() {
-    messageArrival = environment.now();
-}
+        messageArrival = environment.now();
+    }
 
-void noteTransaction() {
-    transactionStart = messageArrival;
-}
+    void noteTransaction() {
+        transactionStart = messageArrival;
+    }
 
-void beginTransaction() {
+    void beginTransaction() {
         activity.transactionBegan(transactionStart);
     }
 
@@ -89,24 +87,32 @@ void beginTransaction() {
             if (prepared.readsOnlyNodeState()
                     || likely.filter(it -> description.holdsBack(it, query)).isEmpty()) {
                 authorize(prepared.reading().translated().plan());
-return prepared; } } catch (PgException e) {
+                return prepared;
+            }
+        } catch (PgException e) {
             if (e.state() == SqlState.SYNTAX_ERROR) {
                 throw e;
             }
         }
         Reading reading = read(enter(Optional.of(description.await(query))), query, declaredTypes);
         authorize(reading.translated().plan());
-return new PreparedQuery(statement, query, declaredTypes, reading); }
-
-/** Fixes the position of a transaction that is one read. */
-void fixSnapshot(PreparedQuery query) {
-    if (!query.readsOnlyNodeState()) {
-        var _ = reads.read(Function.identity(), _ -> {}, false);
+        return new PreparedQuery(statement, query, declaredTypes, reading);
     }
-}
+
+    /** Fixes the position of a transaction that is one read. */
+    void fixSnapshot(PreparedQuery query) {
+        if (!query.readsOnlyNodeState()) {
+            var _ = reads.read(Function.identity(), _ -> {}, false);
+        }
+    }
 
     QueryRows run(PreparedQuery query, Values parameters) {
-        QueryRows rows = execute(query, parameters, true, run -> compute(run, styleCheck(query, run.plan().namespace())), QueryRows::close);
+        QueryRows rows = execute(
+                query,
+                parameters,
+                true,
+                run -> compute(run, styleCheck(query, run.plan().namespace())),
+                QueryRows::close);
         query.ranWith(rows.fields());
         return rows;
     }
@@ -124,7 +130,8 @@ void fixSnapshot(PreparedQuery query) {
         activity.close();
     }
 
-    private <T> T execute(PreparedQuery query, Values parameters, boolean runs, Function<BoundQuery, T> action, Consumer<T> discard) {
+    private <T> T execute(
+            PreparedQuery query, Values parameters, boolean runs, Function<BoundQuery, T> action, Consumer<T> discard) {
         long startNanos = environment.nanoTime();
         Instant start = environment.now();
         var running = new RunningQuery(client.user(), () -> {
@@ -149,8 +156,8 @@ void fixSnapshot(PreparedQuery query) {
                     snapshot,
                     reads);
             long workNanos = environment.nanoTime();
-            T result = action.apply(
-                    new BoundQuery(plan, scope, scope.execution(values, transactionStart, messageArrival, runs), running));
+            T result = action.apply(new BoundQuery(
+                    plan, scope, scope.execution(values, transactionStart, messageArrival, runs), running));
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
@@ -218,31 +225,41 @@ void fixSnapshot(PreparedQuery query) {
     private Translated translate(
             RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
         Translator.Request request = request(namespace, query, declaredTypes, meaning);
-try {
-    return QueryEngine.work(reads::checkWanted, () -> shared.translations().translate(namespace, request));
-} catch (PgException e) {
-    if (e.state() != SqlState.QUERY_CANCELED && !grants.get().owner()) {
-        // The error may tell of a table without a grant. Translations are shared, so only now is one made that knows the user.
-        Catalog guarded = namespace.catalog(client.database(), meaning.path(), this::require);
-        var _ = QueryEngine.work(reads::checkWanted, () -> Translator.translate(new Translator.Request(query, request.parameterOids(), request.conventions(), guarded)));
+        try {
+            return QueryEngine.work(
+                    reads::checkWanted, () -> shared.translations().translate(namespace, request));
+        } catch (PgException e) {
+            if (e.state() != SqlState.QUERY_CANCELED && !grants.get().owner()) {
+                // The error may tell of a table without a grant. Translations are shared, so only now is one made that
+                // knows the user.
+                Catalog guarded = namespace.catalog(client.database(), meaning.path(), this::require);
+                var _ = QueryEngine.work(
+                        reads::checkWanted,
+                        () -> Translator.translate(new Translator.Request(
+                                query, request.parameterOids(), request.conventions(), guarded)));
+            }
+            throw e;
+        }
     }
-    throw e;
-}
-}
 
-private Translator.Request request(RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
-    List<Integer> oids = declaredTypes.stream().map(type -> type == PgType.UNKNOWN ? 0 : type.oid()).toList();
-    return new Translator.Request(query, oids, meaning.conventions(), namespace.catalog(client.database(), meaning.path()));
-}
+    private Translator.Request request(
+            RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
+        List<Integer> oids = declaredTypes.stream()
+                .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
+                .toList();
+        return new Translator.Request(
+                query, oids, meaning.conventions(), namespace.catalog(client.database(), meaning.path()));
+    }
 
-@CanIgnoreReturnValue
-private Grants authorize(QueryPlan plan) {
-    return require(plan::denial);
-}
-
-/** Asks the store before it refuses, so that a grant works as soon as it is made. */
     @CanIgnoreReturnValue
-private Grants require(Function<Grants, Optional<PgException>> rule) { if (rule.apply(grants.get()).isPresent()) {
+    private Grants authorize(QueryPlan plan) {
+        return require(plan::denial);
+    }
+
+    /** Asks the store before it refuses, so that a grant works as soon as it is made. */
+    @CanIgnoreReturnValue
+    private Grants require(Function<Grants, Optional<PgException>> rule) {
+        if (rule.apply(grants.get()).isPresent()) {
             shared.users().refresh();
         }
         Grants current = grants.get();
@@ -254,24 +271,27 @@ private Grants require(Function<Grants, Optional<PgException>> rule) { if (rule.
     }
 
     /** Rows are computed ahead, where PostgreSQL computes and prints each under the settings of the moment that it is fetched. */
-@SuppressWarnings("ReferenceEquality") // A meaning is one object until it changes.
-private Runnable styleCheck(PreparedQuery query, RelationNamespace namespace) {
-    Meaning computed = conventions.meaning();
-    Meaning[] accepted = {computed};
-    return () -> {
-        Meaning now = conventions.meaning();
-        if (now != accepted[0] && !now.conventions().equals(accepted[0].conventions())) {
-            var later = new Meaning(now.conventions().withLiterals(computed.conventions().literals()), computed.path(), 0);
-            if (!Translator.agree(request(namespace, query.query(), query.declaredTypes(), computed), request(namespace, query.query(), query.declaredTypes(), later))) {
-                throw PgException.unsupported("fetching rows after a change of a setting that they depend on")
-                        .withHint("Change the setting before the query starts.");
+    @SuppressWarnings("ReferenceEquality") // A meaning is one object until it changes.
+    private Runnable styleCheck(PreparedQuery query, RelationNamespace namespace) {
+        Meaning computed = conventions.meaning();
+        Meaning[] accepted = {computed};
+        return () -> {
+            Meaning now = conventions.meaning();
+            if (now != accepted[0] && !now.conventions().equals(accepted[0].conventions())) {
+                var later = new Meaning(
+                        now.conventions().withLiterals(computed.conventions().literals()), computed.path(), 0);
+                if (!Translator.agree(
+                        request(namespace, query.query(), query.declaredTypes(), computed),
+                        request(namespace, query.query(), query.declaredTypes(), later))) {
+                    throw PgException.unsupported("fetching rows after a change of a setting that they depend on")
+                            .withHint("Change the setting before the query starts.");
+                }
             }
-        }
-        accepted[0] = now;
-    };
-}
+            accepted[0] = now;
+        };
+    }
 
-private QueryRows compute(BoundQuery query, Runnable checkStyle) {
+    private QueryRows compute(BoundQuery query, Runnable checkStyle) {
         Answer answer = answer(query, 0);
         try {
             Snapshot snapshot = query.scope().snapshotIfRead();
@@ -279,7 +299,12 @@ private QueryRows compute(BoundQuery query, Runnable checkStyle) {
                     ? () -> {}
                     : () -> reads.report(snapshot.position().value());
             return new QueryRows(
-                    query.plan().fields(), new AnswerRows(answer, query.plan().fields()), announce, query.scope().changes(), checkStyle, activity::finished);
+                    query.plan().fields(),
+                    new AnswerRows(answer, query.plan().fields()),
+                    announce,
+                    query.scope().changes(),
+                    checkStyle,
+                    activity::finished);
         } catch (RuntimeException e) {
             answer.close();
             throw e;
@@ -307,9 +332,9 @@ private QueryRows compute(BoundQuery query, Runnable checkStyle) {
             }
         }
         if (rows > 0) {
-    query.scope().changes().apply();
-}
-var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
+            query.scope().changes().apply();
+        }
+        var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
         return Explanation.of(
                 query, client.database(), shared.maintained().explain(query), options.verbose(), measured);
     }

@@ -1,12 +1,7 @@
 package io.tidewater.query.server;
 
-import io.tidewater.table.schema.SourceServer;
-import io.tidewater.table.schema.Attributes;
-import io.tidewater.scan.snapshot.Snapshot;
-
-import io.tidewater.dialect.Translator;
-
 import io.tidewater.base.Settings;
+import io.tidewater.dialect.Translator;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
@@ -19,6 +14,9 @@ import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.pgwire.session.TransactionMode;
 import io.tidewater.query.follow.Database;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceServer;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,7 +47,11 @@ final class QuerySession implements Session {
         return switch (Command.parse(sql)) {
             case Command.Select(String query) -> {
                 PreparedQuery prepared = runner.prepare(sql, query, declaredTypes);
-                yield statement(prepared.parameterTypes(), prepared::fields, values -> select(prepared, values), () -> runner.fixSnapshot(prepared));
+                yield statement(
+                        prepared.parameterTypes(),
+                        prepared::fields,
+                        values -> select(prepared, values),
+                        () -> runner.fixSnapshot(prepared));
             }
             case Command.Copy copy -> {
                 PreparedQuery prepared = runner.prepare(sql, copy.query(), declaredTypes);
@@ -110,33 +112,33 @@ final class QuerySession implements Session {
     @Override
     public void begin(TransactionMode mode) {
         reads.beginTransaction(mode.isolation().keepsSnapshot());
-runner.beginTransaction();
-        }
+        runner.beginTransaction();
+    }
 
-@Override
-public void checkSyntax(String sql) {
-    Command.parse(sql).queryInside().ifPresent(Translator::checkSyntax);
-}
+    @Override
+    public void checkSyntax(String sql) {
+        Command.parse(sql).queryInside().ifPresent(Translator::checkSyntax);
+    }
 
-@Override
-public void noteMessage() {
-    runner.noteMessage();
-}
+    @Override
+    public void noteMessage() {
+        runner.noteMessage();
+    }
 
-@Override
-public void noteTransaction() {
-    runner.noteTransaction();
-}
+    @Override
+    public void noteTransaction() {
+        runner.noteTransaction();
+    }
 
-@Override
-public Runnable savepoint() {
-    return cursors.savepoint();
-}
+    @Override
+    public Runnable savepoint() {
+        return cursors.savepoint();
+    }
 
-@Override
-public void discard() {
-    cursors.close(null);
-}
+    @Override
+    public void discard() {
+        cursors.close(null);
+    }
 
     @Override
     public void commit() {
@@ -175,10 +177,11 @@ public void discard() {
             return TimeZones.release();
         }
         if (name.equalsIgnoreCase("lc_collate") || name.equalsIgnoreCase("lc_ctype")) {
-    SourceServer server = SourceServer.of(reads.latest().map(Snapshot::database).orElse(Attributes.NONE));
-    return name.equalsIgnoreCase("lc_ctype") ? server.ctype() : server.collate();
-}
-return name.equalsIgnoreCase(SessionReads.POSITION) ? reads.lastPosition() : null;
+            SourceServer server =
+                    SourceServer.of(reads.latest().map(Snapshot::database).orElse(Attributes.NONE));
+            return name.equalsIgnoreCase("lc_ctype") ? server.ctype() : server.collate();
+        }
+        return name.equalsIgnoreCase(SessionReads.POSITION) ? reads.lastPosition() : null;
     }
 
     @Override
@@ -189,15 +192,20 @@ return name.equalsIgnoreCase(SessionReads.POSITION) ? reads.lastPosition() : nul
 
     private static Statement statement(
             List<PgType> parameterTypes, Supplier<List<Field>> fields, Function<Values, Result> action) {
-return statement(parameterTypes, fields, action, () -> {});
-}
+        return statement(parameterTypes, fields, action, () -> {});
+    }
 
-private static Statement statement(List<PgType> parameterTypes, Supplier<List<Field>> fields, Function<Values, Result> action, Runnable fixSnapshot) {
-return new Statement() {
-@Override
-public void fixSnapshot() {
-    fixSnapshot.run();
-}
+    private static Statement statement(
+            List<PgType> parameterTypes,
+            Supplier<List<Field>> fields,
+            Function<Values, Result> action,
+            Runnable fixSnapshot) {
+        return new Statement() {
+            @Override
+            public void fixSnapshot() {
+                fixSnapshot.run();
+            }
+
             @Override
             public List<PgType> parameterTypes() {
                 return parameterTypes;

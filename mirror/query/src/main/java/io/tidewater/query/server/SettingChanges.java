@@ -1,9 +1,9 @@
 package io.tidewater.query.server;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import io.tidewater.pgwire.session.SessionSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,7 @@
 package io.tidewater.query.server;
 
-import io.tidewater.dialect.CatalogFunction;
-
 import io.tidewater.base.Environment;
+import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgwire.PgException;
@@ -39,7 +38,7 @@ final class StatementScope {
     private final SessionReads reads;
     private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
     private final SettingChanges changes;
-private @Nullable Snapshot snapshot;
+    private @Nullable Snapshot snapshot;
 
     /** @param snapshot null for a statement that is not expected to need a read */
     StatementScope(
@@ -57,12 +56,12 @@ private @Nullable Snapshot snapshot;
         this.searchPath = searchPath;
         this.snapshot = snapshot;
         this.reads = reads;
-changes = new SettingChanges(client.settings());
-}
+        changes = new SettingChanges(client.settings());
+    }
 
-SettingChanges changes() {
-    return changes;
-}
+    SettingChanges changes() {
+        return changes;
+    }
 
     String database() {
         return client.database();
@@ -121,7 +120,8 @@ SettingChanges changes() {
     }
 
     /** @param runs false if the statement is only explained, so that its functions must do nothing */
-Execution execution(IntFunction<@Nullable String> parameters, Instant transactionStart, Instant statementStart, boolean runs) {
+    Execution execution(
+            IntFunction<@Nullable String> parameters, Instant transactionStart, Instant statementStart, boolean runs) {
         return new Execution() {
             @Override
             public @Nullable String parameter(int index) {
@@ -140,7 +140,8 @@ Execution execution(IntFunction<@Nullable String> parameters, Instant transactio
 
             @Override
             public @Nullable String call(String function, List<String> arguments) {
-                Object result = runs || !CatalogFunction.ACTING.contains(function) ? compute(function, arguments) : null;
+                Object result =
+                        runs || !CatalogFunction.ACTING.contains(function) ? compute(function, arguments) : null;
                 return result == null ? null : result.toString();
             }
         };
@@ -162,11 +163,14 @@ Execution execution(IntFunction<@Nullable String> parameters, Instant transactio
                                 ? searchPath().withImplicit()
                                 : searchPath().schemas()));
             case "current_setting" -> setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)));
-            case "set_config" -> changes.add(arguments.getFirst(), isTrue(arguments.get(3)) ? null : arguments.get(1), isTrue(arguments.get(2)));
+            case "set_config" ->
+                changes.add(
+                        arguments.getFirst(),
+                        isTrue(arguments.get(3)) ? null : arguments.get(1),
+                        isTrue(arguments.get(2)));
 
-case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
-            case "#user_types" ->
-                new CatalogRows(namespace, grants, searchPath()).typeDirectory();
+            case "pg_sleep" -> sleep(Double.parseDouble(arguments.getFirst()));
+            case "#user_types" -> new CatalogRows(namespace, grants, searchPath()).typeDirectory();
             case "pg_backend_pid" -> client.processId();
             case "pg_cancel_backend" ->
                 shared.activity().signal(client, Integer.parseInt(arguments.getFirst()), Client::cancel);

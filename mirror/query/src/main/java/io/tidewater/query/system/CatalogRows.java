@@ -1,22 +1,17 @@
 package io.tidewater.query.system;
 
-import io.tidewater.table.schema.SourceServer;
 import com.google.common.base.Strings;
-
-
-import io.tidewater.dialect.collation.CollationAttributes;
-
-import java.util.Optional;
-
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Comment;
+import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
@@ -27,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -56,22 +52,26 @@ public final class CatalogRows {
     }
 
     private record Attribute(String name, SqlType type, int modifier, boolean notNull, long collation) {
-    Attribute(String name, SqlType type, int modifier, boolean notNull) {
-        this(name, type, modifier, notNull, TypeRows.collation(type));
+        Attribute(String name, SqlType type, int modifier, boolean notNull) {
+            this(name, type, modifier, notNull, TypeRows.collation(type));
+        }
+
+        Attribute(String name, SqlType type, boolean notNull) {
+            this(name, type, type.modifier(), notNull);
+        }
+
+        static Attribute of(Column column, boolean constrained) {
+            SqlType type = SqlType.of(column.type());
+            return new Attribute(
+                    column.name(),
+                    type,
+                    column.attributes().get("modifier").map(Integer::valueOf).orElse(type.modifier()),
+                    constrained && !column.nullable(),
+                    CollationAttributes.of(column).orElse(TypeRows.collation(type)));
+        }
     }
 
-    Attribute(String name, SqlType type, boolean notNull) {
-        this(name, type, type.modifier(), notNull);
-    }
-
-    static Attribute of(Column column, boolean constrained) {
-        SqlType type = SqlType.of(column.type());
-        return new Attribute(column.name(), type, column.attributes().get("modifier").map(Integer::valueOf).orElse(type.modifier()),
-                constrained && !column.nullable(), CollationAttributes.of(column).orElse(TypeRows.collation(type)));
-    }
-}
-
-private record Entry(long oid, String schema, String name, char kind, boolean indexed, List<Attribute> columns) {}
+    private record Entry(long oid, String schema, String name, char kind, boolean indexed, List<Attribute> columns) {}
 
     private final RelationNamespace namespace;
     private final SearchPath path;
@@ -137,27 +137,34 @@ private record Entry(long oid, String schema, String name, char kind, boolean in
             }
             case "pg_collation" -> collations().addTo(out);
 
-case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
+            case "pg_tablespace" -> out.add().with("oid", 1663).with("spcname", "pg_default");
             case "pg_database" -> {
-    addDatabase(4, "live", out);
-    addDatabase(5, "applied", out);
-}
+                addDatabase(4, "live", out);
+                addDatabase(5, "applied", out);
+            }
 
-default -> {}
+            default -> {}
         }
     }
 
     private void addDatabase(long oid, String name, SystemRows out) {
-    SourceServer server = namespace.server();
-    out.add().with("oid", oid).with("datname", name).with("datlocprovider", server.provider()).with("datcollate", server.collate())
-            .with("datctype", server.ctype()).with("daticulocale", Strings.emptyToNull(server.locale()));
-}
+        SourceServer server = namespace.server();
+        out.add()
+                .with("oid", oid)
+                .with("datname", name)
+                .with("datlocprovider", server.provider())
+                .with("datcollate", server.collate())
+                .with("datctype", server.ctype())
+                .with("daticulocale", Strings.emptyToNull(server.locale()));
+    }
 
-private CollationRows collations() {
-    return new CollationRows(namespace.collations(), Stream.concat(tables.stream(), feeds.stream()).toList());
-}
+    private CollationRows collations() {
+        return new CollationRows(
+                namespace.collations(),
+                Stream.concat(tables.stream(), feeds.stream()).toList());
+    }
 
-private void addOwnObjects(SystemRows out) {
+    private void addOwnObjects(SystemRows out) {
         SystemSchema.INSTANCE.relations().stream()
                 .filter(relation -> relation.schema().equals(SystemSchema.OWN))
                 .forEach(relation -> OwnExtension.addMember("pg_class", SystemSchema.INSTANCE.oid(relation), out));
@@ -198,11 +205,12 @@ private void addOwnObjects(SystemRows out) {
     }
 
     /** See {@link TypeRows#directory}. */
-public String typeDirectory() {
-    return types().directory(type -> namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())));
-}
+    public String typeDirectory() {
+        return types().directory(
+                        type -> namespace.schemaOfType(type.name(), path).equals(Optional.of(type.schema())));
+    }
 
-private TypeRows types() {
+    private TypeRows types() {
         return new TypeRows(Stream.concat(tables.stream(), feeds.stream()).toList(), views);
     }
 
@@ -213,7 +221,7 @@ private TypeRows types() {
         feeds.forEach(table -> schemas.add(table.namespace()));
         views.forEach(view -> schemas.add(view.heading().namespace()));
         schemas.addAll(types().schemas());
-schemas.addAll(collations().schemas());
+        schemas.addAll(collations().schemas());
         return schemas;
     }
 
@@ -327,9 +335,7 @@ schemas.addAll(collations().schemas());
     }
 
     private static List<Attribute> attributes(List<Column> columns, boolean constrained) {
-        return columns.stream()
-                .map(column -> Attribute.of(column, constrained))
-                .toList();
+        return columns.stream().map(column -> Attribute.of(column, constrained)).toList();
     }
 
     private boolean isVisible(Entry entry) {

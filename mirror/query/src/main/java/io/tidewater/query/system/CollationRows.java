@@ -1,11 +1,10 @@
 package io.tidewater.query.system;
 
-import io.tidewater.table.schema.TableSchema;
-
+import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Recipe;
 import io.tidewater.dialect.collation.SourceCollation;
-import io.tidewater.dialect.collation.CollationAttributes;
+import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 
 /** Describes PostgreSQL's standard collations, and those that the columns of some tables have. */
@@ -28,16 +27,28 @@ final class CollationRows {
 
     void addTo(SystemRows out) {
         out.add().with("oid", Collations.DEFAULT).with("collname", "default").with("collprovider", "d");
-        out.add().with("oid", Collations.C).with("collname", "C").with("collcollate", "C").with("collctype", "C");
-        out.add().with("oid", Collations.POSIX).with("collname", "POSIX").with("collcollate", "POSIX").with("collctype", "POSIX");
+        out.add()
+                .with("oid", Collations.C)
+                .with("collname", "C")
+                .with("collcollate", "C")
+                .with("collctype", "C");
+        out.add()
+                .with("oid", Collations.POSIX)
+                .with("collname", "POSIX")
+                .with("collcollate", "POSIX")
+                .with("collctype", "POSIX");
         for (SourceCollation collation : used) {
             Recipe recipe = collation.recipe();
-            out.add().with("oid", collation.id()).with("collname", collation.name())
-                    .with("collnamespace", CatalogRows.schemaOid(collation.schema())).with("collisdeterministic", recipe.deterministic());
+            out.add()
+                    .with("oid", collation.id())
+                    .with("collname", collation.name())
+                    .with("collnamespace", CatalogRows.schemaOid(collation.schema()))
+                    .with("collisdeterministic", recipe.deterministic());
             if (recipe.provider() == Recipe.Provider.LIBC) {
                 out.with("collcollate", recipe.locale()).with("collctype", recipe.ctype());
             } else {
-                out.with("collprovider", recipe.provider() == Recipe.Provider.ICU ? "i" : "b").with("colliculocale", recipe.locale());
+                out.with("collprovider", recipe.provider() == Recipe.Provider.ICU ? "i" : "b")
+                        .with("colliculocale", recipe.locale());
             }
         }
     }

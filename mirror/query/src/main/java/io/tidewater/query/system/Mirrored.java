@@ -1,20 +1,18 @@
 package io.tidewater.query.system;
 
-import io.tidewater.table.access.Grants;
-
-import io.tidewater.pgwire.PgException;
-import java.util.Optional;
-import io.tidewater.pgwire.SqlState;
-
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
+import java.util.Optional;
 
 /** A mirrored table, or its change feed. */
 public record Mirrored(TableSchema schema, boolean feed) {
@@ -29,16 +27,18 @@ public record Mirrored(TableSchema schema, boolean feed) {
     }
 
     /** The error for grants that do not cover it. */
-Optional<PgException> denial(Grants grants) {
-    return grants.covers(schema, feed)
-            ? Optional.empty()
-            : Optional.of(new PgException(
-                    SqlState.INSUFFICIENT_PRIVILEGE,
-                    "permission denied for table " + name()
-                            + Grants.restriction(schema).map(": it has %s at the source, and needs a grant by name"::formatted).orElse("")));
-}
+    Optional<PgException> denial(Grants grants) {
+        return grants.covers(schema, feed)
+                ? Optional.empty()
+                : Optional.of(new PgException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for table " + name()
+                                + Grants.restriction(schema)
+                                        .map(": it has %s at the source, and needs a grant by name"::formatted)
+                                        .orElse("")));
+    }
 
-boolean isPartitioned() {
+    boolean isPartitioned() {
         return !feed && schema.attributes().get("partitioned").isPresent();
     }
 
@@ -66,7 +66,11 @@ boolean isPartitioned() {
     private static Relation.Attribute attribute(Column column) {
         SqlType type = SqlType.of(column.type());
         return new Relation.Attribute(
-                column.id(), column.name(), type, CollationAttributes.of(column).orElse(type.defaultCollation()), column.attributes().get("domain").isPresent());
+                column.id(),
+                column.name(),
+                type,
+                CollationAttributes.of(column).orElse(type.defaultCollation()),
+                column.attributes().get("domain").isPresent());
     }
 
     Relation.Table relation() {

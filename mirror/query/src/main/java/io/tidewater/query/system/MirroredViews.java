@@ -56,7 +56,7 @@ public final class MirroredViews {
     /** The error for a view that the grants do not cover. */
     Optional<PgException> denial(SourceView view, Grants grants) {
 
-return isGranted(view, grants)
+        return isGranted(view, grants)
                 ? Optional.empty()
                 : Optional.of(new PgException(
                         SqlState.INSUFFICIENT_PRIVILEGE,

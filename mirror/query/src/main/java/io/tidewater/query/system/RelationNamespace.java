@@ -1,35 +1,29 @@
 package io.tidewater.query.system;
 
-import io.tidewater.table.schema.SourceServer;
-
 import com.google.common.base.Suppliers;
-
-import java.util.Set;
-import java.util.function.Supplier;
-
-import io.tidewater.pgwire.sql.TypeName;
-import io.tidewater.dialect.type.SqlTypes;
-
-import java.util.function.Consumer;
-
-import io.tidewater.table.access.Grants;
-import java.util.function.Function;
-
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.Convention;
+import io.tidewater.pgwire.sql.TypeName;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,33 +42,41 @@ public final class RelationNamespace {
     private final MirroredViews views;
     private final SourceNames sourceNames;
     private final Collations collations;
-private final SourceServer server;
-private final Supplier<Set<QualifiedName>> types;
+    private final SourceServer server;
+    private final Supplier<Set<QualifiedName>> types;
     private final Map<QualifiedName, Mirrored> mirrored = new HashMap<>();
 
     /** The namespace as one session sees it. */
-    private record View(RelationNamespace namespace, String database, SearchPath path, @Nullable Consumer<Function<Grants, Optional<PgException>>> guard) implements Catalog {
-@Override
-public void requireGrant(@Nullable String schema, String name) {
-    if (guard != null) {
-        Optional.ofNullable(schema).or(() -> namespace.schemaOf(name, path)).ifPresent(found -> guard.accept(namespace.rule(found, name)));
-    }
-}
+    private record View(
+            RelationNamespace namespace,
+            String database,
+            SearchPath path,
+            @Nullable Consumer<Function<Grants, Optional<PgException>>> guard)
+            implements Catalog {
+        @Override
+        public void requireGrant(@Nullable String schema, String name) {
+            if (guard != null) {
+                Optional.ofNullable(schema)
+                        .or(() -> namespace.schemaOf(name, path))
+                        .ifPresent(found -> guard.accept(namespace.rule(found, name)));
+            }
+        }
 
-@Override
-public Optional<String> schemaOfType(String name) {
-    return namespace.schemaOfType(name, path);
-}
+        @Override
+        public Optional<String> schemaOfType(String name) {
+            return namespace.schemaOfType(name, path);
+        }
 
-@Override
-public List<String> searchedSchemas() {
-    return path.schemas();
-}
+        @Override
+        public List<String> searchedSchemas() {
+            return path.schemas();
+        }
 
-@Override
-public List<String> hiddenNames() {
-    return namespace.hiddenNames(path);
-}
+        @Override
+        public List<String> hiddenNames() {
+            return namespace.hiddenNames(path);
+        }
+
         @Override
         public Optional<Relation> relation(@Nullable String schema, String name) {
             Optional<String> found = Optional.ofNullable(schema).or(() -> namespace.schemaOf(name, path));
@@ -85,11 +87,12 @@ public List<String> hiddenNames() {
         }
 
         @Override
-public int sourceVersion() {
-    return namespace.server().version();
-}
+        public int sourceVersion() {
+            return namespace.server().version();
+        }
 
-@Override public Collations collations() {
+        @Override
+        public Collations collations() {
             return namespace.collations;
         }
 
@@ -127,8 +130,8 @@ public int sourceVersion() {
         this.database = database;
         views = new MirroredViews(tables, database);
         types = Suppliers.memoize(() -> new TypeRows(tables, List.copyOf(views.all())).names());
-sourceNames = SourceNames.of(database);
-server = SourceServer.of(database);
+        sourceNames = SourceNames.of(database);
+        server = SourceServer.of(database);
         collations = CollationAttributes.of(database);
         // Tables come last, so that one whose own name ends in $changes hides the feed and not the reverse.
         for (boolean feed : new boolean[] {true, false}) {
@@ -153,14 +156,14 @@ server = SourceServer.of(database);
     }
 
     public SourceServer server() {
-    return server;
-}
+        return server;
+    }
 
-Collations collations() {
-    return collations;
-}
+    Collations collations() {
+        return collations;
+    }
 
-Attributes database() {
+    Attributes database() {
         return database;
     }
 
@@ -172,46 +175,56 @@ Attributes database() {
 
     /** Equal for equal arguments. */
     public Catalog catalog(String databaseName, SearchPath path) {
-        return new View(this, databaseName, path, null); }
+        return new View(this, databaseName, path, null);
+    }
 
-/** @param guard gets the {@link #rule} of each relation before anything is learned of that, and throws if it is not met */
-public Catalog catalog(String databaseName, SearchPath path, Consumer<Function<Grants, Optional<PgException>>> guard) {
-    return new View(this, databaseName, path, guard);
-}
+    /** @param guard gets the {@link #rule} of each relation before anything is learned of that, and throws if it is not met */
+    public Catalog catalog(
+            String databaseName, SearchPath path, Consumer<Function<Grants, Optional<PgException>>> guard) {
+        return new View(this, databaseName, path, guard);
+    }
 
-/** Gives the error for grants that do not cover the table, feed or view of this name. */
-public Function<Grants, Optional<PgException>> rule(String schema, String name) {
-    var qualified = new QualifiedName(schema, name);
-    Mirrored table = mirrored.get(qualified);
-    return table != null ? table::denial : grants -> views.find(qualified).flatMap(view -> views.denial(view, grants));
-}
+    /** Gives the error for grants that do not cover the table, feed or view of this name. */
+    public Function<Grants, Optional<PgException>> rule(String schema, String name) {
+        var qualified = new QualifiedName(schema, name);
+        Mirrored table = mirrored.get(qualified);
+        return table != null
+                ? table::denial
+                : grants -> views.find(qualified).flatMap(view -> views.denial(view, grants));
+    }
 
-/** The first schema on the path that has a type of this name, which may be that of a relation's rows. */
-Optional<String> schemaOfType(String name, SearchPath path) {
-    return Stream.concat(path.withImplicit().stream(), path.closed())
-            .filter(schema -> schema.equals(SystemSchema.PG_CATALOG)
-                    ? SqlTypes.find(TypeName.of(name, List.of())).isPresent()
-                    : hasName(new QualifiedName(schema, name)))
-            .findFirst();
-}
+    /** The first schema on the path that has a type of this name, which may be that of a relation's rows. */
+    Optional<String> schemaOfType(String name, SearchPath path) {
+        return Stream.concat(path.withImplicit().stream(), path.closed())
+                .filter(schema -> schema.equals(SystemSchema.PG_CATALOG)
+                        ? SqlTypes.find(TypeName.of(name, List.of())).isPresent()
+                        : hasName(new QualifiedName(schema, name)))
+                .findFirst();
+    }
 
-private boolean hasName(QualifiedName name) {
-    return types.get().contains(name) || isMirrored(name) || sourceNames.hasRelation(name.schema(), name.name());
-}
+    private boolean hasName(QualifiedName name) {
+        return types.get().contains(name) || isMirrored(name) || sourceNames.hasRelation(name.schema(), name.name());
+    }
 
-/** The relations and types on the path that an earlier schema hides, as PostgreSQL prints them. */
-private List<String> hiddenNames(SearchPath path) {
-    return Stream.of(
-                    mirrored.keySet().stream(),
-                    types.get().stream(),
-                    views.all().stream().map(view -> new QualifiedName(view.heading().namespace(), view.heading().name())),
-                    sourceNames.unmirrored().entrySet().stream().flatMap(schema -> schema.getValue().stream().map(name -> new QualifiedName(schema.getKey(), name))))
-            .flatMap(Function.identity())
-            .filter(name -> path.schemas().contains(name.schema()) && !schemaOfType(name.name(), path).equals(Optional.of(name.schema())))
-            .map(QualifiedName::printed)
-            .sorted()
-            .toList();
-}
+    /** The relations and types on the path that an earlier schema hides, as PostgreSQL prints them. */
+    private List<String> hiddenNames(SearchPath path) {
+        return Stream.of(
+                        mirrored.keySet().stream(),
+                        types.get().stream(),
+                        views.all().stream()
+                                .map(view -> new QualifiedName(
+                                        view.heading().namespace(),
+                                        view.heading().name())),
+                        sourceNames.unmirrored().entrySet().stream()
+                                .flatMap(schema -> schema.getValue().stream()
+                                        .map(name -> new QualifiedName(schema.getKey(), name))))
+                .flatMap(Function.identity())
+                .filter(name -> path.schemas().contains(name.schema())
+                        && !schemaOfType(name.name(), path).equals(Optional.of(name.schema())))
+                .map(QualifiedName::printed)
+                .sorted()
+                .toList();
+    }
 
     boolean contains(Mirrored relation) {
         return relation.equals(mirrored.get(new QualifiedName(relation.schema().namespace(), relation.name())));

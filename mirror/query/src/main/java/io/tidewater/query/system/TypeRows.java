@@ -1,10 +1,5 @@
 package io.tidewater.query.system;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.tidewater.pgwire.sql.Quoting;
-import java.util.function.Predicate;
-
 import com.google.common.collect.Iterables;
 import io.tidewater.base.Json;
 import io.tidewater.dialect.Relation;
@@ -16,12 +11,16 @@ import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.TypeIdentity;
 import io.tidewater.pgwire.UserType;
+import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes PostgreSQL's own types, and those of the source database that some tables use. */
@@ -46,33 +45,33 @@ public final class TypeRows {
     }
 
     Set<QualifiedName> names() {
-    return userTypes.keySet().stream().map(TypeRows::name).collect(Collectors.toSet());
-}
-
-/**
- * A JSON object that maps the ids of the source's types to their names as they print, and each name that finds one to its id.
- *
- * @param isVisible whether the search path finds the type of this name
- */
-String directory(Predicate<QualifiedName> isVisible) {
-    Map<String, Object> both = new TreeMap<>();
-    for (UserType type : userTypes.keySet()) {
-        String full = name(type).printed();
-        String shown = isVisible.test(name(type)) ? Quoting.identifierIfNeeded(type.typeName()) : full;
-        Map.of("", type.oid(), "[]", type.arrayOid()).forEach((brackets, oid) -> {
-            both.put(oid.toString(), shown + brackets);
-            both.put(shown + brackets, oid);
-            both.put(full + brackets, oid);
-        });
+        return userTypes.keySet().stream().map(TypeRows::name).collect(Collectors.toSet());
     }
-    return Json.text(both);
-}
 
-private static QualifiedName name(UserType type) {
-    return new QualifiedName(type.schema(), type.typeName());
-}
+    /**
+     * A JSON object that maps the ids of the source's types to their names as they print, and each name that finds one to its id.
+     *
+     * @param isVisible whether the search path finds the type of this name
+     */
+    String directory(Predicate<QualifiedName> isVisible) {
+        Map<String, Object> both = new TreeMap<>();
+        for (UserType type : userTypes.keySet()) {
+            String full = name(type).printed();
+            String shown = isVisible.test(name(type)) ? Quoting.identifierIfNeeded(type.typeName()) : full;
+            Map.of("", type.oid(), "[]", type.arrayOid()).forEach((brackets, oid) -> {
+                both.put(oid.toString(), shown + brackets);
+                both.put(shown + brackets, oid);
+                both.put(full + brackets, oid);
+            });
+        }
+        return Json.text(both);
+    }
 
-/** The source's types of which the mirror knows only the names. */
+    private static QualifiedName name(UserType type) {
+        return new QualifiedName(type.schema(), type.typeName());
+    }
+
+    /** The source's types of which the mirror knows only the names. */
     List<Integer> opaqueIds() {
         return userTypes.keySet().stream()
                 .filter(type -> !type.isEnum())

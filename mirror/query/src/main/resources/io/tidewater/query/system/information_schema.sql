@@ -74,7 +74,8 @@ SELECT
   END AS numeric_scale,
   CASE
     WHEN t.typname = 'date' THEN 0
-    WHEN t.typcategory IN ('D', 'T') OR t.typname = 'timetz' THEN least(a.atttypmod & 65535, 6)
+    WHEN t.typcategory IN ('D', 'T')
+    OR t.typname = 'timetz' THEN least(a.atttypmod & 65535, 6)
   END AS datetime_precision,
   co.collname AS collation_name,
   NULL::name AS domain_schema,

@@ -565,7 +565,13 @@ CREATE FUNCTION pg_table_is_visible(oid) RETURNS bool RETURN $1 IN (
 
 CREATE TABLE pg_catalog.tidewater_visible (oid oid);
 
-CREATE FUNCTION pg_type_is_visible(oid) RETURNS bool RETURN coalesce("#user_types" () ->> $1::text, '') !~ '^("[^"]*"|[^".])*\.' AND $1 IN (SELECT oid FROM pg_catalog.pg_type);
+CREATE FUNCTION pg_type_is_visible(oid) RETURNS bool RETURN coalesce("#user_types" () ->> $1::text, '') !~ '^("[^"]*"|[^".])*\.'
+AND $1 IN (
+  SELECT
+    oid
+  FROM
+    pg_catalog.pg_type
+);
 
 CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 

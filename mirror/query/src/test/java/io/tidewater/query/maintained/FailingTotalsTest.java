@@ -1,31 +1,25 @@
 package io.tidewater.query.maintained;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tidewater.testkit.TestPostgres;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.tidewater.query.maintained.ShapedNode.outcome;
-import java.util.Random;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.base.Environment;
 import io.tidewater.query.follow.MirrorFollower;
 import io.tidewater.query.follow.ShopHistory;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.MemoryStore;
-
-import java.util.Set;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
 import java.time.Duration;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Under a limit, PostgreSQL's plan decides whether it comes to a group that fails, so random panels cannot draw that. Every
@@ -46,23 +40,37 @@ class FailingTotalsTest {
     void aLimitNeverShowsAGroupThatFails(boolean maintained, @TempDir Path dir) throws SQLException {
         var history = new ShopHistory(new Random(1), 20);
         IntStream.rangeClosed(7001, 7005).forEach(account -> history.putOrder(account, account, 4));
-        Policy never = new Policy(0, 0, Integer.MAX_VALUE, Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO, Policy.Builds.USUAL);
+        Policy never = new Policy(
+                0,
+                0,
+                Integer.MAX_VALUE,
+                Duration.ZERO,
+                Duration.ZERO,
+                Duration.ZERO,
+                Duration.ZERO,
+                Policy.Builds.USUAL);
         try (MirrorFollower mirror = history.follower();
-                var node = new ShapedNode(dir, mirror, new MemoryStore(), maintained ? ShapedNode.EAGER : never, Environment.SYSTEM);
+                var node = new ShapedNode(
+                        dir, mirror, new MemoryStore(), maintained ? ShapedNode.EAGER : never, Environment.SYSTEM);
                 Connection live = node.connect("live")) {
             for (String sql : maintained ? SHOWN.keySet() : Set.<String>of()) {
                 long before = node.hits();
-                Eventually.until("it is answered from its shape", () -> !outcome(live, sql, List.of()).isEmpty() && node.hits() > before);
+                Eventually.until(
+                        "it is answered from its shape",
+                        () -> !outcome(live, sql, List.of()).isEmpty() && node.hits() > before);
             }
             for (int account = 7001; account <= 7005; account++) {
                 int failing = account;
                 history.putOrder(9000, failing, 0);
-                SHOWN.forEach((sql, shown) -> assertThat(outcome(live, sql, List.of())).as("%s with %d", sql, failing)
+                SHOWN.forEach((sql, shown) -> assertThat(outcome(live, sql, List.of()))
+                        .as("%s with %d", sql, failing)
                         .isIn(shown.contains(failing) ? List.of(ERROR) : List.of(ERROR, rows(shown))));
-                assertThat(outcome(live, TOTALS + " ORDER BY 2, 1 LIMIT 1", List.of())).isEqualTo(ERROR);
+                assertThat(outcome(live, TOTALS + " ORDER BY 2, 1 LIMIT 1", List.of()))
+                        .isEqualTo(ERROR);
 
                 history.deleteOrder(9000);
-                SHOWN.forEach((sql, shown) -> assertThat(outcome(live, sql, List.of())).isEqualTo(rows(shown)));
+                SHOWN.forEach((sql, shown) ->
+                        assertThat(outcome(live, sql, List.of())).isEqualTo(rows(shown)));
             }
             assertThat(node.hits() > 0).isEqualTo(maintained);
         }

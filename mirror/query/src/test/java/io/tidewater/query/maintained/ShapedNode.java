@@ -1,7 +1,5 @@
 package io.tidewater.query.maintained;
 
-import io.tidewater.testkit.TestNodes;
-
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Environment;
@@ -19,6 +17,7 @@ import io.tidewater.query.server.Users;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.ResultRows;
+import io.tidewater.testkit.TestNodes;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -48,8 +47,11 @@ final class ShapedNode implements AutoCloseable {
     ShapedNode(Path dir, Mirror mirror, ObjectStore checkpoints, Policy policy, Environment clock) {
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
         // The process that runs shares of scans opens the configured store, which by default is Amazon's.
-Map<String, String> settings = Map.of("store.endpoint", "http://127.0.0.1:" + TestNodes.onLoopback(Role.STORE, 1, dir).getFirst().port());
-var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, Environment.SYSTEM);
+        Map<String, String> settings = Map.of(
+                "store.endpoint",
+                "http://127.0.0.1:"
+                        + TestNodes.onLoopback(Role.STORE, 1, dir).getFirst().port());
+        var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, Environment.SYSTEM);
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         shapes = new MaintainedQueries(mirror, checkpoints, clock, policy);
         server = PgServer.start(

@@ -1,27 +1,27 @@
 package io.tidewater.query.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tidewater.testkit.ResultRows;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.RowBlock;
-
-import java.sql.SQLException;
-import com.google.common.base.Splitter;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Sessions go step by step as they do in PostgreSQL. */
 class SessionStepsTest {
@@ -35,7 +35,11 @@ class SessionStepsTest {
         postgres = TestPostgres.start(15);
         server = new TestServer(dir, Map.of());
         server.commitNumbers(3);
-        postgres.client("psql", "-Xc", "CREATE TABLE numbers AS SELECT generate_series(1, 3::int8) AS n", postgres.url("postgres"));
+        postgres.client(
+                "psql",
+                "-Xc",
+                "CREATE TABLE numbers AS SELECT generate_series(1, 3::int8) AS n",
+                postgres.url("postgres"));
     }
 
     @AfterAll
@@ -45,57 +49,66 @@ class SessionStepsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT now() = statement_timestamp()",
-        "BEGIN | SELECT now() < statement_timestamp()",
-        "BEGIN | COMMIT AND CHAIN | SELECT now() < statement_timestamp()",
-        "SELECT 1; COMMIT; SELECT now() = statement_timestamp()",
-        "SELECT clock_timestamp() - statement_timestamp() >= '50 ms' FROM pg_sleep(0.05)",
-        "SELECT set_config('a.b', 'new', false) FROM numbers WHERE n < 0 | SHOW a.b",
-        "SELECT set_config('a.b', 'new', false) FROM numbers WHERE n = 1 | SHOW a.b",
-        "SELECT set_config('a.b', 'new', false) LIMIT 0 | SHOW a.b",
-        "SELECT set_config('a.b', 'new', false), current_setting('a.b') | SHOW a.b",
-        "SELECT set_config('TimeZone', 'Asia/Tokyo', false), timestamptz '2024-01-01Z'",
-        "SELECT set_config('a.b', NULL, false) | SHOW a.b",
-        "EXPLAIN SELECT set_config('a.b', 'new', false) | SHOW a.b",
-        "EXPLAIN ANALYZE SELECT set_config('a.b', 'new', false) | SHOW a.b",
-        "EXPLAIN SELECT pg_terminate_backend(pg_backend_pid()) | SELECT 1",
-        "BEGIN | DECLARE c CURSOR FOR SELECT set_config('a.b', 'new', false) | SHOW a.b | FETCH c | SHOW a.b",
-        "SET a.b = new; COMMIT; SELECT FROM FROM | SHOW a.b",
-        "SET a.b = new; COMMIT; PREPARE p AS SELECT 1 + | SHOW a.b",
-        "SET a.b = new; COMMIT; SET | SHOW a.b",
-        "SET a.b = new; COMMIT; SELECT missing | SHOW a.b",
-        "BEGIN | DECLARE b" + FIVE + " | SAVEPOINT s | DECLARE c" + FIVE + " | ROLLBACK TO s | DECLARE c CURSOR FOR SELECT 2 | FETCH c | FETCH b",
-        "BEGIN | SAVEPOINT s | SAVEPOINT t | DECLARE c CURSOR WITH HOLD FOR SELECT 1 | RELEASE t | ROLLBACK TO s | COMMIT | FETCH c",
-        "DECLARE c CURSOR WITH HOLD FOR SELECT 1 | DISCARD ALL | FETCH c",
-        "BEGIN | DECLARE c CURSOR FOR SELECT timestamptz '2024-01-01Z', n FROM numbers ORDER BY n | SET TimeZone = 'Asia/Tokyo' | FETCH c",
-        "BEGIN | DECLARE c NO SCROLL" + FIVE + " | FETCH FIRST c | FETCH ABSOLUTE 3 c | MOVE 0 c | FETCH RELATIVE 2 c | FETCH RELATIVE 2 c | FETCH 0 c",
-        "BEGIN | DECLARE c NO SCROLL" + FIVE + " | FETCH 0 c | MOVE ABSOLUTE 2 c | FETCH BACKWARD -2 c | FETCH ABSOLUTE 4 c",
-        "BEGIN ISOLATION LEVEL REPEATABLE READ | PREPARE p AS SELECT 1 | SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT now() = statement_timestamp()",
+                "BEGIN | SELECT now() < statement_timestamp()",
+                "BEGIN | COMMIT AND CHAIN | SELECT now() < statement_timestamp()",
+                "SELECT 1; COMMIT; SELECT now() = statement_timestamp()",
+                "SELECT clock_timestamp() - statement_timestamp() >= '50 ms' FROM pg_sleep(0.05)",
+                "SELECT set_config('a.b', 'new', false) FROM numbers WHERE n < 0 | SHOW a.b",
+                "SELECT set_config('a.b', 'new', false) FROM numbers WHERE n = 1 | SHOW a.b",
+                "SELECT set_config('a.b', 'new', false) LIMIT 0 | SHOW a.b",
+                "SELECT set_config('a.b', 'new', false), current_setting('a.b') | SHOW a.b",
+                "SELECT set_config('TimeZone', 'Asia/Tokyo', false), timestamptz '2024-01-01Z'",
+                "SELECT set_config('a.b', NULL, false) | SHOW a.b",
+                "EXPLAIN SELECT set_config('a.b', 'new', false) | SHOW a.b",
+                "EXPLAIN ANALYZE SELECT set_config('a.b', 'new', false) | SHOW a.b",
+                "EXPLAIN SELECT pg_terminate_backend(pg_backend_pid()) | SELECT 1",
+                "BEGIN | DECLARE c CURSOR FOR SELECT set_config('a.b', 'new', false) | SHOW a.b | FETCH c | SHOW a.b",
+                "SET a.b = new; COMMIT; SELECT FROM FROM | SHOW a.b",
+                "SET a.b = new; COMMIT; PREPARE p AS SELECT 1 + | SHOW a.b",
+                "SET a.b = new; COMMIT; SET | SHOW a.b",
+                "SET a.b = new; COMMIT; SELECT missing | SHOW a.b",
+                "BEGIN | DECLARE b" + FIVE + " | SAVEPOINT s | DECLARE c" + FIVE
+                        + " | ROLLBACK TO s | DECLARE c CURSOR FOR SELECT 2 | FETCH c | FETCH b",
+                "BEGIN | SAVEPOINT s | SAVEPOINT t | DECLARE c CURSOR WITH HOLD FOR SELECT 1 | RELEASE t | ROLLBACK TO s | COMMIT | FETCH c",
+                "DECLARE c CURSOR WITH HOLD FOR SELECT 1 | DISCARD ALL | FETCH c",
+                "BEGIN | DECLARE c CURSOR FOR SELECT timestamptz '2024-01-01Z', n FROM numbers ORDER BY n | SET TimeZone = 'Asia/Tokyo' | FETCH c",
+                "BEGIN | DECLARE c NO SCROLL" + FIVE
+                        + " | FETCH FIRST c | FETCH ABSOLUTE 3 c | MOVE 0 c | FETCH RELATIVE 2 c | FETCH RELATIVE 2 c | FETCH 0 c",
+                "BEGIN | DECLARE c NO SCROLL" + FIVE
+                        + " | FETCH 0 c | MOVE ABSOLUTE 2 c | FETCH BACKWARD -2 c | FETCH ABSOLUTE 4 c",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ | PREPARE p AS SELECT 1 | SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
+            })
     void eachStepGetsPostgresAnswer(String steps) throws SQLException {
-        try (Connection theirs = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/postgres?preferQueryMode=simple".formatted(postgres.port()), TestPostgres.USER, "")) {
+        try (Connection theirs = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/postgres?preferQueryMode=simple".formatted(postgres.port()),
+                TestPostgres.USER,
+                "")) {
             assertThat(play(steps)).isEqualTo(play(theirs, steps));
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "BEGIN | DECLARE c CURSOR FOR SELECT n * interval '1 day' FROM numbers | SET IntervalStyle = iso_8601 | FETCH c",
-        "BEGIN | DECLARE c CURSOR FOR SELECT ARRAY[now()] | SET TimeZone = 'Asia/Tokyo' | FETCH c",
-        "BEGIN | DECLARE c SCROLL" + FIVE + " | FETCH LAST c",
-        "SELECT CASE WHEN n > 5 THEN set_config('a.b', 'new', false) END FROM numbers",
-        "SELECT count(*) FROM (SELECT set_config('a.b', 'new', false)) s",
-        "SELECT pg_terminate_backend(pg_backend_pid()) FROM numbers WHERE n < 0",
-        "SELECT clock_timestamp(), pg_sleep(0.01), clock_timestamp()"
-    })
+    @ValueSource(
+            strings = {
+                "BEGIN | DECLARE c CURSOR FOR SELECT n * interval '1 day' FROM numbers | SET IntervalStyle = iso_8601 | FETCH c",
+                "BEGIN | DECLARE c CURSOR FOR SELECT ARRAY[now()] | SET TimeZone = 'Asia/Tokyo' | FETCH c",
+                "BEGIN | DECLARE c SCROLL" + FIVE + " | FETCH LAST c",
+                "SELECT CASE WHEN n > 5 THEN set_config('a.b', 'new', false) END FROM numbers",
+                "SELECT count(*) FROM (SELECT set_config('a.b', 'new', false)) s",
+                "SELECT pg_terminate_backend(pg_backend_pid()) FROM numbers WHERE n < 0",
+                "SELECT clock_timestamp(), pg_sleep(0.01), clock_timestamp()"
+            })
     void whatWouldGoOtherwiseIsRefused(String steps) throws SQLException {
         assertThat(play(steps).getLast()).isEqualTo("0A000");
     }
 
     @Test
     void theTimeOfABlockIsThatOfItsBegin() throws SQLException {
-        try (Connection block = server.connect(); Connection other = server.connect()) {
+        try (Connection block = server.connect();
+                Connection other = server.connect()) {
             TestServer.rows(block, "BEGIN");
             String later = TestServer.rows(other, "SELECT now()").getFirst();
 
@@ -109,7 +122,8 @@ class SessionStepsTest {
         String table = "prepared_" + byProtocol;
         TableSchema schema = TestServer.numbers(byProtocol ? 2 : 3, table);
         server.mirror.commit(schema, RowBlock.of(LongVector.of(1)));
-        try (Connection block = server.connect(); var described = block.prepareStatement("TABLE " + table)) {
+        try (Connection block = server.connect();
+                var described = block.prepareStatement("TABLE " + table)) {
             TestServer.rows(block, "BEGIN ISOLATION LEVEL REPEATABLE READ");
             if (byProtocol) {
                 assertThat(described.getMetaData().getColumnCount()).isOne();
@@ -135,8 +149,12 @@ class SessionStepsTest {
         for (String step : Splitter.on(" | ").split(steps)) {
             try (var statement = connection.createStatement()) {
                 String outcome = "";
-                for (boolean rows = statement.execute(step); rows || statement.getUpdateCount() >= 0; rows = statement.getMoreResults()) {
-                    outcome = rows ? ResultRows.of(statement.getResultSet()).toString() : "count " + statement.getUpdateCount();
+                for (boolean rows = statement.execute(step);
+                        rows || statement.getUpdateCount() >= 0;
+                        rows = statement.getMoreResults()) {
+                    outcome = rows
+                            ? ResultRows.of(statement.getResultSet()).toString()
+                            : "count " + statement.getUpdateCount();
                 }
                 outcomes.add(step.startsWith("EXPLAIN") ? "a plan" : outcome);
             } catch (SQLException e) {

@@ -1,0 +1,13 @@
+# A8: columns and labels of tables without a grant
+
+**How it showed.** Describing `SELECT * FROM patients` listed its columns, and an unused `WITH` query opened the labels of its enums.
+
+**Cause.** Grants were checked when a statement ran, and only for the scans that were left in its plan. There were two more ways in: errors, such as that a column or label does not exist,
+and a granted view, through which a query could name the types of all columns of the tables under it.
+
+**Fix.** Every table, feed and view that a statement names is checked when it is prepared, and at each run. Translations are shared among users, so one that fails is made again for that user alone,
+with a catalog that asks for the grant before it tells anything. Types that only a view reads are known only inside views.
+
+**Test.** `SourceDescriptionIT.nothingIsToldOfARelationWithoutAGrant` and `aViewOpensOnlyTheTypesOfItsOwnColumns`.
+
+**Cost.** A statement of a user other than the owner that fails in translation is translated once more. That a table exists still shows, as in PostgreSQL.

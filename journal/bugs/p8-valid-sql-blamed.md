@@ -1,0 +1,12 @@
+# P8: valid SQL blamed on the user
+
+| form | fix |
+|---|---|
+| `AT TIME ZONE 'SGT'` | All abbreviations of PostgreSQL's default set. `MSK` has rules of its own, since Moscow's summers are not part of it. |
+| An outer query's aggregate in a subquery's `WHERE` | Answered: see [W20](w20-aggregates-at-the-wrong-level.md). |
+| `(a, b) = (SELECT …)`, `ROW(…) = ANY (path)`, comparing whole rows | Answered. |
+| A literal beside a `cidr` | It is an `inet`. |
+| `regexp_replace` from a position, and other overloads that got `42883` | We called every overload in `pg_proc` and `pg_operator` of each name that we have, with typed and untyped arguments. `substr` and `bit_length` of `bytea` and `isfinite` of an interval were added. `MissingForms` gives the rest `0A000`. |
+| A subquery that reads a grouped array, time or interval | It got `42803`, and is answered. |
+
+**Tests.** In `DifferentialTest`: `everyAbbreviationOfAZone…`, `everyOverloadOfAKnownFunction…` and `whatWasOnceWrongStaysMended`.

@@ -1,0 +1,13 @@
+# S9: outer joins, chains of unions and recursions that did not end
+
+| form | cause | fix |
+|---|---|---|
+| `a LEFT JOIN b ON a.id = b.id AND a.state = 'paid'` | DuckDB hashes an outer join only if every condition compares the two sides. | `OuterJoin`: a test of one side that cannot fail makes that side's key null. Any other is tested after the join, and windows then pad the rows that have no pair left. |
+| 36 `UNION`s, or steps that group | DuckDB's filter pushdown visits the input of each aggregate twice. With that optimizer off, 21 levels took 48 ms in place of 1.3 s. Nested scalar subqueries double too. | Every sixth level becomes a materialized table at the head of the statement. Levels within a correlated subquery cannot, and get `54001` beyond 18. |
+| `EXISTS` or `LIMIT` over a filtered, endless recursion | The engine's filter keeps a few rows back until more come. | Over a recursion, a filter is written as an `unnest`. |
+
+**Test.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`. On the old code its join with an `OR` had not ended after 25 s; the outside check `sql-hangs` has the other forms.
+
+**Failed tries.** A materialized table nested in place did not stop the doubling. Parting steps within correlated subqueries gave `XX000` for 3 of 50,000 generated queries.
+
+**What remains.** An endless recursion that is joined before its `LIMIT` may still not stop by itself. We did not try it.

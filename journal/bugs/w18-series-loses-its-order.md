@@ -1,0 +1,12 @@
+# W18: a series in FROM loses its order
+
+**How it showed.** The first gap in a series was some other gap, and `json_agg` put a chart's points out of order.
+
+**Cause.** A series of integers streams from the engine's own function, and that path did not record a `Sequence`, as `unnest` does. Any join or correlated subquery then mixed the rows.
+`VALUES` had the same fault.
+
+**Fix.** A series is ordered by its value, in the direction of its step, and `VALUES` by a hidden row number. A series that meets no join or subquery is not sorted, so it still streams.
+
+**Test.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`.
+
+**Cost.** A `LIMIT` without `ORDER BY` over a join that starts with a series or `VALUES` now waits for all rows of the join.

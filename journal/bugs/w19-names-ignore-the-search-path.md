@@ -1,0 +1,11 @@
+# W19: regclass and regtype ignore search_path
+
+**How it showed.** Under `search_path = sales, public`, `pg_typeof` printed `sales.stage`, and `to_regtype('stage')` found nothing. The half about tables had been mended before.
+
+**Cause.** Four places took "no schema" to mean `public`: the directory of types, the name in a cast, `pg_type_is_visible` (which also ignored hiding), and stored `reg*` values, from which `public.` was cut.
+
+**Fix.** `RelationNamespace.schemaOfType` finds a type as PostgreSQL does, and the first three ask it. A stored name loses its schema if that is on the path and no earlier one hides the name.
+
+**Test.** `SourceDescriptionIT.theAnswerIsThatOfTheSource`.
+
+**Limit.** Only types that mirrored columns have, and relations that the mirror knows, can hide a name.

@@ -1,0 +1,11 @@
+# W20: a dropped aggregate, and one of the outer query
+
+**How it showed.** `SELECT (ROW(count(*), 2)).f2 FROM t` gave a row for each of `t`. So did `SELECT (SELECT max((SELECT … o.id))) FROM t o`.
+
+**Cause.** Whether a query aggregates was read from its translated expressions, from which any rewrite may drop a part. And every aggregate was given to the query that it was written in.
+
+**Fix.** `ExpressionAnalyzer.analyze` counts the aggregates that an expression calls, and keeps one if the result has none, whatever dropped it.
+An aggregate now belongs to the innermost query whose columns it reads, also through subqueries. It is computed there, and the subquery reads it as an outer value.
+So `HAVING EXISTS (… = max(o.id))` and `(SELECT sum(o.total))` are answered, which were an error and a refusal.
+
+**Tests.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`, and `errorsHaveTheSameState` for the places that allow no such aggregate.

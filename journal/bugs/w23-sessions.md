@@ -1,0 +1,17 @@
+# W23: sessions that went otherwise than in PostgreSQL
+
+This is the half in the protocol layer and the query node.
+
+| what | cause | fix |
+|---|---|---|
+| `now()` was the time of the first query | A session heard of a transaction only then. | It is told of each message and each start. `statement_timestamp()` is the message's time. |
+| `set_config` acted with no row, and under `EXPLAIN` | Hosted functions are computed before a query runs. | Its changes wait for the first row (`SettingChanges`). Where that would not be PostgreSQL's moment, it and the functions that signal get `0A000` (`Effects`). A null value resets. |
+| Statements committed ahead of a syntax error | Each was parsed as its turn came. | A message of several is parsed whole first, through `Session.checkSyntax`. |
+| Cursors outlived `ROLLBACK TO` and `DISCARD ALL` | The session was not told. | It is. The protocol's portals go with their savepoint too, which no test shows. |
+| A cursor printed in the style of its `DECLARE` | Rows are computed ahead. | If the query would now translate otherwise, fetching gets `0A000`. |
+| `FETCH ABSOLUTE` got `55000` | Not built. | Every forward move works. A backward one gets `0A000`, or `55000` under `NO SCROLL`. |
+| Preparing fixed no snapshot | | `PREPARE` does, and so does a Parse that is not bound before its Sync. |
+
+**Test.** `SessionStepsTest`, which plays the same steps on PostgreSQL.
+
+**Cost.** A message of several statements is parsed twice.
