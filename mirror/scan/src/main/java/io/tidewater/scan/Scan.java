@@ -28,6 +28,11 @@ public interface Scan {
 
         /** A cursor for one thread at a time. It needs no closing. */
         Cursor cursor();
+
+        /** The heap that it and its cursors keep alive between batches, whatever the caches evict. */
+        default long heldBytes() {
+            return 0;
+        }
     }
 
     interface Cursor {

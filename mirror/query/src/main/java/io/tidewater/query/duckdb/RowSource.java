@@ -13,6 +13,11 @@ public interface RowSource {
         /** How many threads it can keep busy. */
         int parallelism();
 
+        /** The heap that it keeps alive while nothing reads it. */
+        default long heldBytes() {
+            return 0;
+        }
+
         Reader newReader();
 
         /** No more readers will be asked for. It must not throw. */

@@ -16,6 +16,11 @@ sealed interface Outcome extends AutoCloseable permits HeldRows, Outcome.Streami
         /** The size of the rows that it computed before the first was asked for. */
         long bytesAhead();
 
+        /** The heap that its scans hold in this process while it pauses. */
+        default long scanBytes() {
+            return 0;
+        }
+
         @Nullable
         Batch next();
     }

@@ -5,11 +5,9 @@ import io.tidewater.base.HeapBudget;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.duckdb.StringMemory;
 import io.tidewater.query.engine.RunningQuery.Stage;
 import io.tidewater.query.engine.WorkerProtocol.Order;
-import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import java.util.List;
@@ -44,9 +42,6 @@ public final class QueryEngine implements AutoCloseable {
 
     /** From this many rows on, the heavy lane's threads are worth having if they are free. */
     private static final long PARALLEL_INPUT_ROWS = 1_000_000;
-
-    /** About what the rows of a large result take while they are being encoded for the client. */
-    private static final long ENCODED_BYTES = 4 << 20;
 
     /** How often a query starts again after the {@link MemoryGuard} has halted it and found it innocent. */
     private static final int MAX_RESTARTS = 8;
@@ -192,44 +187,7 @@ public final class QueryEngine implements AutoCloseable {
 
     /** A large result holds a connection throughout, but a turn only while it computes. */
     private Answer stream(Outcome.Streaming run, RunningQuery query) {
-        Runnable release;
-        try {
-            release = unsent.reserve(query.user(), 2 * run.bytesAhead() + ENCODED_BYTES);
-        } catch (RuntimeException e) {
-            run.close();
-            throw e;
-        }
-        // Its scans go on, with all that narrows them.
-        Runnable releaseScans = Work.keep();
-        return new Answer() {
-            private Runnable releaseBatch = () -> {};
-
-            @Override
-            public List<DuckType> types() {
-                return run.types();
-            }
-
-            @Override
-            public @Nullable Batch next() {
-                releaseBatch.run();
-                return work(Cancellation.NONE, () -> {
-                    Batch batch = lastTurn(query, run::next);
-                    releaseBatch = Work.keep();
-                    return batch;
-                });
-            }
-
-            @Override
-            public void close() {
-                try {
-                    run.close();
-                } finally {
-                    release.run();
-                    releaseScans.run();
-                    releaseBatch.run();
-                }
-            }
-        };
+        return new StreamedRows(run, () -> lastTurn(query, run::next), bytes -> unsent.reserve(query.user(), bytes));
     }
 
     /** A turn after which the query cannot start again. */

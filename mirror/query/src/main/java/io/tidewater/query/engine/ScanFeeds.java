@@ -43,6 +43,12 @@ final class ScanFeeds {
             return id;
         }
 
+        long heldBytes() {
+            return passes.values().stream()
+                    .mapToLong(pass -> pass.rows.heldBytes())
+                    .sum();
+        }
+
         /** The worker learns only that a scan failed. */
         void throwFailure() {
             RuntimeException first = failure;

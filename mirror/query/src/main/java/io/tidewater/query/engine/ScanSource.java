@@ -54,6 +54,11 @@ record ScanSource(Scan scan) implements RowSource {
             }
 
             @Override
+            public long heldBytes() {
+                return pass.heldBytes();
+            }
+
+            @Override
             public Reader newReader() {
                 return new BatchReader(pass.cursor(), columns);
             }

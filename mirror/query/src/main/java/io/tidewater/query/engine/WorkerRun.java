@@ -70,6 +70,11 @@ final class WorkerRun implements Outcome.Streaming {
     }
 
     @Override
+    public long scanBytes() {
+        return feed.heldBytes();
+    }
+
+    @Override
     public @Nullable Batch next() {
         if (received.isEmpty()) {
             send(Order.NEXT);

@@ -17,9 +17,11 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -40,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class WorkerTest {
     private static final long HEAVY = 1_000_000_000;
+    private static final long HELD_BYTES = 50 << 20;
     private static final List<Batch> THREE_ROWS = List.of(batch("a", "b", "c"));
     private static final String COUNT = "SELECT count(*) FROM tidewater_scan(0)";
     private static final Metrics METRICS = new Metrics(Environment.SYSTEM);
@@ -59,6 +62,11 @@ class WorkerTest {
                 @Override
                 public int parallelism() {
                     return 3;
+                }
+
+                @Override
+                public long heldBytes() {
+                    return HELD_BYTES;
                 }
 
                 @Override
@@ -109,6 +117,22 @@ class WorkerTest {
                             .flatMap(batch -> text(batch).stream())
                             .sorted()
                             .toList());
+        }
+    }
+
+    @Test
+    void aPausedResultCountsWhatItsScansHold() {
+        var many = new Rows(
+                Collections.nCopies(
+                        100_000, batch(Collections.nCopies(2000, "text").toArray(String[]::new))),
+                HEAVY);
+
+        try (var budget = new SmallBudget(HELD_BYTES * 3 / 2)) {
+            try (Answer _ = run("SELECT s FROM tidewater_scan(0)", many)) {
+                assertThatThrownBy(() -> run("SELECT s FROM tidewater_scan(0)", many))
+                        .hasMessageContaining("too many large results");
+            }
+            assertThat(budget.usedBytes()).isZero();
         }
     }
 

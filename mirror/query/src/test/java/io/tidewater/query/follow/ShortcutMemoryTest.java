@@ -115,6 +115,22 @@ class ShortcutMemoryTest {
         assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(indexed.rows, 0, false));
     }
 
+    @Test
+    void aPassSaysWhatItHoldsUntilItsEnd() {
+        Scan.Pass pass = Scans.read(node, Database.LIVE)
+                .scan(List.of(ScanRequest.of(1, List.of(BODY), Filter.TRUE)), Cancellation.NONE)
+                .getFirst()
+                .open();
+        Scan.Cursor cursor = pass.cursor();
+
+        for (int rows = 0; rows < ROWS; ) {
+            rows += cursor.next().size();
+            assertThat(pass.heldBytes()).isGreaterThan((long) ROWS * BODY_BYTES);
+        }
+        assertThat(cursor.next()).isNull();
+        assertThat(pass.heldBytes()).isZero();
+    }
+
     /** Of the last of a statement's scans. */
     private Outcome last(long budgetBytes, ScanRequest... requests) {
         try (var _ = new SmallBudget(budgetBytes)) {

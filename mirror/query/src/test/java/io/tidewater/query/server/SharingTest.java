@@ -153,7 +153,7 @@ class SharingTest {
         String pairs =
                 "SELECT count(*) FROM (SELECT DISTINCT a.n, b.n AS m FROM numbers a, numbers b WHERE b.n <= %d) pairs";
 
-        assertThat(rows(owner, pairs.formatted(50))).containsExactly("5000000");
+        assertThat(rows(owner, pairs.formatted(70))).containsExactly("7000000");
         assertThat(failure(owner, pairs.formatted(2000))).isEqualTo("53200");
         assertThat(rows(owner, pairs.formatted(2))).containsExactly("200000");
 
@@ -161,7 +161,7 @@ class SharingTest {
                         dir, Map.of("query.heavy_threads", "2", "query.memory", "200MB", "query.spill", "0"));
                 Connection connection = diskless.connect()) {
             diskless.commitNumbers(100_000);
-            assertThat(failure(connection, pairs.formatted(50)))
+            assertThat(failure(connection, pairs.formatted(70)))
                     .as("the first did need the disk")
                     .isEqualTo("53200");
         }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,15 @@ final class BatchCursor implements Scan.Cursor {
     /** While a hit's columns are on their way, further hits are found and theirs fetched too. */
     private final Deque<Found> ahead = new ArrayDeque<>();
 
+    private final AtomicLong passBytes;
+    private long heldBytes;
     private long coldHits;
     private int[] rows = {};
     private int next;
 
-    BatchCursor(Supplier<@Nullable Hit> hits, TableView view, List<Column> output, Reading reading) {
+    BatchCursor(
+            Supplier<@Nullable Hit> hits, TableView view, List<Column> output, Reading reading, AtomicLong passBytes) {
+        this.passBytes = passBytes;
         this.reading = reading;
         this.hits = hits;
         this.view = view;
@@ -72,12 +77,27 @@ final class BatchCursor implements Scan.Cursor {
         }
         Found first = ahead.poll();
         if (first == null) {
+            noteHeld();
             return false;
         }
         output.forEach(column -> columns.add(first.group.column(column)));
         rows = first.rows;
         next = 0;
+        noteHeld();
         return true;
+    }
+
+    /** Its reader holds a batch, which may be a copy of all that. */
+    private void noteHeld() {
+        long now = 0;
+        for (DecodedColumn column : columns) {
+            now += 2 * column.retainedBytes();
+        }
+        for (Found found : ahead) {
+            now += found.group.isPassing() ? found.group.part().file().groupBytes() : 0;
+        }
+        passBytes.addAndGet(now - heldBytes);
+        heldBytes = now;
     }
 
     private boolean isAtHand(Found found) {

@@ -48,6 +48,7 @@ record FoundScan(List<Hit> hits, TableView view, List<Column> output, Reading re
                 view,
                 output,
                 reading,
-                estimatedRows());
+                estimatedRows(),
+                () -> 0);
     }
 }

@@ -100,6 +100,10 @@ final class Search {
         return null;
     }
 
+    long heldBytes() {
+        return walk.heldBytes();
+    }
+
     private synchronized boolean hasFoundAll() {
         return rowsFound >= maxRows;
     }

@@ -53,7 +53,12 @@ public record SplitRunner(TableCaches caches) {
         var sweep = new Sweep(listing, new Wanted(share), caches.storage(), false, 1);
         var search = new Search(view, listing, sweep, Long.MAX_VALUE, share.columns(), cancellation);
         return new HitPass(
-                search::next, view, share.columns(), new Reading(caches.storage(), cancellation), share.rows());
+                search::next,
+                view,
+                share.columns(),
+                new Reading(caches.storage(), cancellation),
+                share.rows(),
+                search::heldBytes);
     }
 
     /** The totals of such a pass. */

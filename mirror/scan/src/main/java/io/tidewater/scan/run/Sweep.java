@@ -129,6 +129,11 @@ final class Sweep implements Walk {
         wanted.notePassed();
     }
 
+    @Override
+    public synchronized long heldBytes() {
+        return keepsBytes ? 0 : bytesAhead;
+    }
+
     private @Nullable Group take() {
         Stretch first = fetched.peek();
         if (first == null) {

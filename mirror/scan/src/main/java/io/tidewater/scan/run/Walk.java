@@ -10,4 +10,9 @@ interface Walk {
 
     /** Some of the group's rows have passed the filter, so it needs its mask and its other columns. */
     void notePassed(Group group);
+
+    /** What it has fetched ahead and no cache holds. */
+    default long heldBytes() {
+        return 0;
+    }
 }
