@@ -15,4 +15,6 @@ That also covers a stop and a lack of memory, which functions can now raise.
 **Tests.** `ComputedTest`: two of its three cases failed with the old rule put back.
 `MaintainedQueriesTest.aDeletedRowWithTheLeastBigint…` guards the first cause; it was never seen to fail, since that cause had gone.
 
+The outside check `least-bigint-stays-in-total` holds.
+
 **Cost.** A statement with one row that raises an error of another class, such as `54000`, gets no shape, where before only the runs that took this row were scanned.

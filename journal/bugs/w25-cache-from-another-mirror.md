@@ -13,6 +13,8 @@ The siblings in a running node's memory no longer outlive a reload of the logs e
 **Tests.** `ReusedFolderTest` starts a node on the folder of another history with the same mirror id and names. It failed with the proof switched off.
 `CachedBytesTest` covers blocks written after the last note. The two siblings have no test of their own.
 
+The outside check `cache-from-another-mirror` holds. At first it could not copy the folder, because a stopped node left its worker's sockets there; it now removes them.
+
 **Costs.** A start takes two more requests. The cache starts empty once after the upgrade, and whenever cleanup has taken those entries, which is after `tables.retention` away.
 A crash loses the blocks of its last few seconds.
 

@@ -1,0 +1,7 @@
+# U5: `IndexingTest` was loosened from 8 runs to 12
+
+**What was found.** The reason given for 12 was three runs in each of four tiers. That is not what happens: as their rows are deleted, runs sink through seven tiers,
+and large runs are merged by sixteens. The test's workload is deterministic and reaches 12, so 8 cannot come back, and 12 alone says little about merging.
+
+**Change.** The test keeps that bound, and now also asserts the rule itself after each of its 60 rounds: no tier holds four small runs. It holds, so there is no bug behind the looser bound.
+A first form of the assertion counted large runs too, and failed on four of those in one tier, which is as designed.
