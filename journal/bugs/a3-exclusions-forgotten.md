@@ -4,11 +4,12 @@
 |---|---|---|---|
 | A renamed column appeared once its table's guard or comment was gone. | The comment was the only record. | Before `DROP TRIGGER`, `CREATE TRIGGER` and `COMMENT` the notes in question are saved, and what was lost is put back in the same statement. The schema keeps a second record. | `aRenamedColumnOutlastsItsGuard` |
 | Renamed and withheld columns appeared after `uninstall` and `install`. `status` listed only 20, and did not say so. | The record was only in the database. | Capture keeps it among the mirror's attributes, and gives it back at each resume, before any table is described. Lists say how many more there are. | `allOutlastsUninstalling` |
+| `postgres install` refused a pattern whose column had been renamed. Taking the pattern out then let out all that it withheld. | A new installation took every pattern for new. | Capture judges them, by the mirror's record. | `allOutlastsUninstalling`, `inAnotherDatabaseAColumnIsFoundByItsName` |
 | A table's excluded column appeared once the table was attached to a parent whose column of that name was mirrored. | Only the parent's columns were judged. | The parent's column is withheld from then on. | `aColumnStaysOutWhenItsTableBecomesAPartition` |
 | The first of two `--set` for one key was dropped. | They went into a map. | A repeated key is refused. | `SetOptionTest` |
 | Values that were written after `up` had returned were published. | Capture served before it had described the tables anew, and a running one kept its settings. A table that an open transaction had created kept its old description too. | After a change of these settings, capture waits for open DDL, describes every table, and only then serves. `up` restarts a capture node that lacks an exclusion, or fails. | `captureServesOnlyOnceANewExclusionIsInForce` |
 
-The tests are in `LastingExclusionsTest`, and each failed before, on 15 and 18. The record is given back to the database, and not used as a filter in capture, because the key and the replica identity depend on it.
+The tests are in `LastingExclusionsTest`, and each failed before, on 15 and 18. `PostgresIT` has `up` restart a running capture node; that step was not run on the former code. The record is given back to the database, and not used as a filter in capture, because the key and the replica identity depend on it.
 
 **Costs.** With exclusions, capture reads every table's note up to once a second, for at most a twentieth of its time. After a change of the settings, a locked table holds `up` back.
 

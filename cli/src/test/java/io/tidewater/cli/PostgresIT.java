@@ -73,6 +73,8 @@ class PostgresIT {
                 assertThat(different.exitCode()).isEqualTo(1);
                 assertThat(different.out()).contains("pgbench_accounts: DIFFERENT", "pgbench_tellers: 10 rows, equal");
 
+                assertARunningCaptureTakesUpAnExclusion(cluster, source, live);
+
                 assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
                 assertSlipsAreRefused(cluster, minio, source);
                 cluster.run("postgres uninstall").succeeded();
@@ -142,6 +144,15 @@ class PostgresIT {
         var builder = new ProcessBuilder(line);
         builder.environment().putAll(minio.variables());
         return TestCluster.execute(builder).succeeded().out();
+    }
+
+    private static void assertARunningCaptureTakesUpAnExclusion(TestCluster cluster, Connection source, Connection live)
+            throws SQLException {
+        cluster.run("up", "--set", "source.exclude_columns=pgbench_branches.filler").succeeded();
+        TestCluster.update(source, "UPDATE pgbench_branches SET bbalance = 4711, filler = 'hidden'");
+        String position = TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
+        TestCluster.update(live, "SET tidewater.min_position = " + position);
+        assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_branches")).containsExactly("1|4711");
     }
 
     private static void changeBehindTheMirrorsBack(Connection source) throws SQLException {

@@ -41,13 +41,22 @@ public final class PostgresMirror {
 
     /** Prints what mirroring does to the database, or throws with what is missing there. */
     public static void check(ClusterConfig config) {
-        List<String> plan = Readiness.check(config);
+        show(config, Readiness.check(config));
+    }
+
+    /** Checks the database of a mirror that exists, and sets it up again. */
+    public static void reinstall(ClusterConfig config) {
+        show(config, Readiness.checkAgain(config));
+        install(config);
+    }
+
+    private static void show(ClusterConfig config, List<String> plan) {
         System.out.printf("In %s, Tidewater:%n", Database.of(config));
         plan.forEach(line -> System.out.println("  - " + line));
         ask(config, PostgresMirror::otherMirrors).orElse(List.of()).forEach(System.out::println);
     }
 
-    public static void install(ClusterConfig config) {
+    static void install(ClusterConfig config) {
         try (Link link = Database.of(config).connect()) {
             IncludedTables.requireMatches(link, config);
             Installation.install(link, config);
@@ -105,7 +114,9 @@ public final class PostgresMirror {
     static void checkSettings(ClusterConfig config) {
         var _ = ask(config, link -> {
             IncludedTables.requireMatches(link, config);
-            InstalledSettings.requireMatches(link, config);
+            if (Installation.exists(link)) {
+                InstalledSettings.requireMatches(link, config);
+            }
             return true;
         });
     }

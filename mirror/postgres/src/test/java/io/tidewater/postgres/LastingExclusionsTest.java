@@ -1,11 +1,16 @@
 package io.tidewater.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Readiness;
+import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
 import java.sql.Connection;
@@ -82,12 +87,44 @@ class LastingExclusionsTest extends OnEachVersion {
             Installation.uninstall(link, _ -> {});
         }
         rig.sql(
-                "ALTER TABLE users RENAME legacy TO older; ALTER TABLE keys_old RENAME TO keys_older; CREATE TABLE keys ()",
+                "ALTER TABLE users RENAME legacy TO older; ALTER TABLE keys_old RENAME TO keys_older",
                 "CREATE TABLE meanwhile AS TABLE backup");
+        assertThat(Readiness.checkAgain(rig.config())).isNotEmpty();
+        rig.set("source.exclude_tables", "kyes");
+        rig.install();
+        rig.startCapture();
+        rig.awaitProblem("names 'kyes', which the database does not have");
+        rig.stopCapture();
+        rig.set("source.exclude_tables", "keys");
         rig.install();
         rig.startCapture();
 
         assertThat(contentsOnceServing()).isEqualTo(Map.of("users", ID, "backup", ID, "meanwhile", ID, "doors", ID));
+    }
+
+    /** Version 0.3.0 stored no record, but only each table's excluded columns. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void inAnotherDatabaseAColumnIsFoundByItsName(boolean hasRecord) throws IOException {
+        rig.sql("CREATE TABLE users (id int, password text, city text)");
+        rig.set("source.exclude_columns", "users.password");
+        rig.start();
+        rig.sql("ALTER TABLE users RENAME password TO legacy");
+        Eventually.until(
+                "the mirror has recorded that",
+                () -> rig.settled().database().topic(Exclusions.RECORD).toString().contains("legacy"));
+        rig.stopCapture();
+        String catalog = Json.text(new CatalogStore(Environment.SYSTEM, rig.store)
+                .load(Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
+                        .catalog()));
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+            rig.sql("DROP TABLE users; CREATE TABLE users (legacy text, id int, city text)");
+            rig.install();
+            String stored = hasRecord ? catalog : catalog.replace('"' + Exclusions.RECORD + '.', "\"other.");
+            Exclusions.recall(link, rig.config(), Json.parse(stored.getBytes(UTF_8), Catalog.Stored.class), false);
+            assertThat(Exclusions.withheld(link)).singleElement().asString().contains(": public.users.legacy.");
+        }
     }
 
     @ParameterizedTest

@@ -127,6 +127,17 @@ class UnusualDatabasesTest extends OnEachVersion {
                 .isEqualTo(ColumnType.other("jsonb"));
     }
 
+    @Test
+    void aCommentOrViewWithoutAFormInUtf8IsLeftOut(@TempDir Path folder) throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING SQL_ASCII TEMPLATE template0")) {
+            String ddl = "DO $$ BEGIN EXECUTE format('%s', E'\\xe9'); END $$";
+            legacy.sql("CREATE TABLE t AS SELECT 1 AS id", ddl.formatted("COMMENT ON TABLE t IS %L"));
+            legacy.start();
+            legacy.sql(ddl.formatted("CREATE VIEW literal AS SELECT %L"), ddl.formatted("CREATE VIEW named AS SELECT 1 AS %I"));
+            legacy.assertMirrored();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"SQL_ASCII, e9", "WIN1252, 81"})
     void textWithoutAFormInUtf8HoldsTheMirrorOnlyUntilItIsCorrected(String encoding, String hex, @TempDir Path folder)

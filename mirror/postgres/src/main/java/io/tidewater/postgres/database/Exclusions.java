@@ -70,6 +70,12 @@ public final class Exclusions {
                 memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
             }
         }
+        if (record.containsKey("excluded_columns")) { // Installing again has taken the patterns on trust.
+            InstalledSettings.requireMatches(
+                    link,
+                    config,
+                    (field, item) -> link.test("SELECT jsonb_exists(?::jsonb, ?)", record.get(field), item));
+        }
         record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
         link.update("SELECT @mirror@.recall(?::jsonb, ?)", Json.text(memory), sameDatabase);
     }

@@ -96,6 +96,7 @@ public final class Installation {
         if (!hasEventTriggers(link)) {
             return;
         }
+        InstalledSettings.requireMatches(link, config);
         if (link.test("SELECT obj_description('@mirror@'::regnamespace, 'pg_namespace') = ?", label(link))
                 && isIntact(link)) {
             inTransaction(link, () -> configure(link, config));
@@ -128,7 +129,6 @@ public final class Installation {
     }
 
     private static void configure(Link link, ClusterConfig config) {
-        InstalledSettings.requireMatches(link, config);
         InstalledSettings.of(config).record(link);
         link.update("SELECT @mirror@.keep_prefix(?)", Database.of(config).messagePrefix());
         link.update("SELECT @mirror@.fit_privileges()");

@@ -9,6 +9,8 @@ import io.tidewater.base.UserError;
 import io.tidewater.table.schema.Attributes;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -64,17 +66,24 @@ public record InstalledSettings(
      * be renamed or dropped.
      */
     public static void requireMatches(Link link, ClusterConfig config) {
-        requireMatches(link, config, Settings.SOURCE_EXCLUDE_TABLES, "excluded_tables");
-        requireMatches(link, config, Settings.SOURCE_EXCLUDE_COLUMNS, "excluded_columns");
+        requireMatches(
+                link,
+                config,
+                (field, item) -> Installation.has(link, "settings")
+                        && link.test("SELECT jsonb_exists(@mirror@.settings() -> ?::text, ?)", field, item));
     }
 
-    private static void requireMatches(Link link, ClusterConfig config, Setting<String> setting, String field) {
+    /** @param wasSet is given the field that lists such patterns, and a pattern */
+    static void requireMatches(Link link, ClusterConfig config, BiPredicate<String, String> wasSet) {
+        requireMatches(link, config, Settings.SOURCE_EXCLUDE_TABLES, item -> wasSet.test("excluded_tables", item));
+        requireMatches(link, config, Settings.SOURCE_EXCLUDE_COLUMNS, item -> wasSet.test("excluded_columns", item));
+    }
+
+    private static void requireMatches(Link link, ClusterConfig config, Setting<String> setting, Predicate<String> wasSet) {
         boolean ofColumns = setting.equals(Settings.SOURCE_EXCLUDE_COLUMNS);
         for (String item : Patterns.items(config.get(setting))) {
-            boolean accepted = Installation.has(link, "settings")
-                    && link.test("SELECT jsonb_exists(@mirror@.settings() -> ?::text, ?)", field, item);
             String expression = ofColumns ? Patterns.columns(item) : Patterns.tables(item);
-            if (!accepted && !link.test("""
+            if (!wasSet.test(item) && !link.test("""
                     SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                       LEFT JOIN pg_attribute ON ? AND attrelid = c.oid AND attnum > 0 AND NOT attisdropped
                       WHERE relkind IN ('r', 'p') AND NOT relispartition

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Checks that a database can be mirrored, and says what mirroring will do to it. It changes nothing. */
@@ -23,6 +24,18 @@ public final class Readiness {
      * @throws UserError with each thing that is missing, and its fix
      */
     public static List<String> check(ClusterConfig config) {
+        return check(config, link -> InstalledSettings.requireMatches(link, config));
+    }
+
+    /**
+     * The same for a mirror that exists. An exclusion may have outlived the name that it gives, and dropping it would let
+     * out what it withholds. So capture judges them, by the mirror's record.
+     */
+    public static List<String> checkAgain(ClusterConfig config) {
+        return check(config, _ -> {});
+    }
+
+    private static List<String> check(ClusterConfig config, Consumer<Link> checkExclusions) {
         Database database = Database.of(config);
         try (Link link = database.connect()) {
             List<String> problems = problems(link, config);
@@ -30,6 +43,7 @@ public final class Readiness {
                 problems.addAll(replicationProblem(database).stream().toList());
             }
             refuse(database, problems);
+            checkExclusions.accept(link);
             // The installed functions know best what they would do. Closing the connection takes them away again.
             link.run("BEGIN");
             Ownership.claim(link);

@@ -13,6 +13,18 @@ BEGIN
   RETURN pg_current_wal_insert_lsn() - '0/0' + (@mirror@.history() ->> 'position_shift')::bigint;
 END $$;
 
+-- Most other encodings allow text that has no form in UTF-8, and so cannot reach capture.
+CREATE OR REPLACE FUNCTION @mirror@.is_convertible (value text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF getdatabaseencoding() = 'UTF8' THEN RETURN true; END IF;
+  BEGIN
+    PERFORM convert_to(value, 'UTF8');
+    RETURN true;
+  EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+    RETURN false;
+  END;
+END $$;
+
 -- The stream of an open transaction does not say which subtransaction wrote a message, so the prefix ends in its id.
 -- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
 CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE plpgsql AS $$

@@ -39,7 +39,8 @@ BEGIN
       GROUP BY pattern) renamed(pattern, names))))
   WHERE of_tables ? key;
   PERFORM @mirror@.keep('table_aliases', table_names);
-  RETURN tables || jsonb_build_object('patterns', of_columns, 'aliases', column_names, 'table_aliases', table_names);
+  RETURN tables || jsonb_build_object('excluded_columns', of_columns, 'excluded_tables', of_tables,
+    'aliases', column_names, 'table_aliases', table_names);
 END $$;
 
 -- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
@@ -49,8 +50,8 @@ BEGIN
   PERFORM @mirror@.keep('table_aliases', @mirror@.united(@mirror@.table_aliases(), memory -> 'table_aliases'));
   -- A new installation takes every table to be older than the patterns.
   PERFORM @mirror@.keep('settings', jsonb_set(@mirror@.settings(), '{excluded_columns}', coalesce(jsonb_object_agg(key,
-    value || jsonb_build_object('earlier_tables', CASE WHEN memory -> 'patterns' -> key IS NULL THEN value -> 'earlier_tables'
-      WHEN same_database THEN memory -> 'patterns' -> key -> 'earlier_tables' ELSE '[]' END)), '{}')))
+    value || jsonb_build_object('earlier_tables', CASE WHEN memory -> 'excluded_columns' -> key IS NULL THEN value -> 'earlier_tables'
+      WHEN same_database THEN memory -> 'excluded_columns' -> key -> 'earlier_tables' ELSE '[]' END)), '{}')))
   FROM jsonb_each(@mirror@.settings() -> 'excluded_columns');
   PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, entry), '{}')) FROM (
     WITH entries AS MATERIALIZED (
