@@ -15,6 +15,7 @@ PostgreSQL computed the expression before it refused the index.
 | `commit_hook` | `pg_write_all_data` | It could have tables announced. | A trigger refuses it. |
 | Three advisory locks | Any role | View DDL, the publishing of new tables and capture's start waited for good. | They are locks on the schema's own relations, in modes that need a privilege. |
 | A comment or view of over 20 MB | Its owner | Capture could not parse the notice, and stopped for good. | One past 1 MB is left out. |
+| A comment or view with no form in UTF-8, as `SQL_ASCII` allows | Its owner | Capture stopped, or the `CREATE VIEW` failed. | It is left out (`UnusualDatabasesTest`). |
 | Temporary collations | Any role | By reading: capture examined each on all of Unicode, between two ticks. | They do not count. This has no test. |
 
 **Tests.** `OtherRolesTest`, on 15 and 18. The comment is tried with the mirror's role a superuser and not. Each case failed on the former functions, except
@@ -24,4 +25,6 @@ PostgreSQL computed the expression before it refused the index.
 The search of a statement's text acts only on tables that its author may alter.
 
 **Left.** Any role can hold a weak lock on a table that it may not use, with `PREPARE`, and so hold up DDL on it, Tidewater's too. That is PostgreSQL's. It also lets a role delay the re-describing of views,
-and the moment at which a changed exclusion is in force. A member of `pg_maintain` can empty the view that holds the prefix, which costs a new copy. By reading, in a `SQL_ASCII` database a comment that has no form in UTF-8 stops capture until it is changed.
+and the moment at which a changed exclusion is in force. A member of `pg_maintain` can empty the view that holds the prefix, which costs a new copy.
+
+The outside check `owner-code-as-superuser` holds.

@@ -20,3 +20,5 @@ in `scratch`. A notice in a transaction that is still open only prepares for the
 
 **Open.** A crash or failover empties an unlogged table. Capture then takes the prefix alone as proof for the transactions before its return, since ignoring them would lose real DDL. So a forgery that is
 in the unread log at that time counts. The same holds once, at the upgrade. `ForgeryAcrossACrashTest` shows it.
+
+The outside check `reader-forges-notices` holds.

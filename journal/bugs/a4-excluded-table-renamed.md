@@ -10,3 +10,5 @@
 **Test.** `LastingExclusionsTest.theRowsOfAnExcludedTableStayOutUntilTheyAreAllowed`, with capture stopped during the DDL, and the mirror's role a superuser and not. It failed before, on 15 and 18.
 
 **Cost.** A migration that fills a table under an excluded name, and then renames or attaches it, now needs `source.allow_tables`. Attaching takes the parent out of the mirror until then. A leak cannot be taken back, and this can.
+
+The outside check `excluded-table-published-by-rename-or-detach` holds.

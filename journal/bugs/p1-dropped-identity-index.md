@@ -10,3 +10,5 @@
 
 **Open.** `DROP INDEX CONCURRENTLY` takes the identity away in its first commit, and fires the event trigger only at its end. Updates fail in between, which lasts as long as it waits for older transactions. Nothing can be written before it, since it must be its transaction's
 first action, and its lock keeps capture out. `updatesGoOnWhileItIsDroppedConcurrently` shows that. Replacing every such identity beforehand would close it, but changes what other publications send.
+
+The outside check `dropped-identity-index-breaks-updates` holds.

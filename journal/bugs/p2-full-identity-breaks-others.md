@@ -10,3 +10,5 @@ identity back in the same statement, with a warning. `status` gives the reason.
 **Tests.** `ApplicationWinsTest.aTableLeavesTheMirrorRatherThanBreakAnotherPublication` and `aTableLeavesTheMirrorRatherThanStopItsSubscription` failed before, on 15 and 18. `HarmlessTest` expects the refusal's new wording.
 
 **Costs.** That DDL takes the table's exclusive lock. A table that clashes at the upgrade leaves the mirror then, even if its subscription's publisher sends whole rows and so was not harmed.
+
+The outside checks `full-identity-stops-a-subscription`, `full-identity-with-generated-column-pg18` and `later-column-list-breaks-updates` hold.

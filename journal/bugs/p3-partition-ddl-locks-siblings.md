@@ -7,3 +7,5 @@
 **Fix.** Both read `pg_inherits`. A partition that is newer than the snapshot is found among the transaction's locks if the statement touched it. Otherwise capture sees that the description lacks it, as it did before.
 
 **Test.** `ApplicationWinsTest.ddlOnAPartitionDoesNotWaitForItsSiblings` failed before, on 15 and 18.
+
+The outside check `partition-ddl-locks-siblings` holds.

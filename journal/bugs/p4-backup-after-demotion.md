@@ -9,3 +9,5 @@
 **Test.** `ApplicationWinsTest.aBackupRestoresOnceTheRoleIsNoSuperuser` failed before, on 15 and 18.
 
 **Limit.** A role that was demoted before the upgrade cannot give them away. It needs `SUPERUSER` for one `postgres install`.
+
+The outside check `backup-does-not-restore-after-demotion` holds.

@@ -11,3 +11,5 @@
 **Tests.** Four in `ApplicationWinsTest`, from `aMigrationCanCreateATablesTriggersAgain` on. Each failed before, on 15 and 18. The `"$user"` case was found by another test's failure, and added afterwards.
 
 **Cost.** Preparing a new table uses a subtransaction or two more.
+
+The outside checks `ordinary-migrations-fail` and `repeatable-read-ddl-refused` hold.

@@ -7,3 +7,5 @@
 | A table of a new owner kept `REPLICA IDENTITY FULL`, though `uninstall` said otherwise. | The role may no longer alter it. | `uninstall` prints the statement for its owner. | The same. |
 
 Both tests failed before.
+
+The outside checks `two-first-ups` and `tables-that-left-its-reach` hold.

@@ -7,3 +7,5 @@
 **Fix.** `run_with` grants the missing privilege to the mirror's role, runs the one statement, and revokes it, all in one transaction. No other session ever sees the grant.
 
 **Test.** `ApplicationWinsTest.aTableWhoseOwnerGaveUpWritingIsMirrored` failed before, on 15 and 18. It checks that the privileges end as they were.
+
+The outside check `append-only-table-stops-the-mirror` holds.

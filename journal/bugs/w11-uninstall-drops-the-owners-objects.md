@@ -10,3 +10,5 @@ Temporary objects do not count.
 **Test.** `InstallationTest.uninstallingDropsNothingOfTheApplications` failed before, on 15 and 18.
 
 **Cost.** Such objects must be changed before an uninstall. In an emergency, dropping the slot still frees writes at once.
+
+The outside check `uninstall-drops-the-owners-objects` holds.

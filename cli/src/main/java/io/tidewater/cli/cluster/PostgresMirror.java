@@ -48,6 +48,7 @@ public final class PostgresMirror {
     public static void reinstall(ClusterConfig config) {
         show(config, Readiness.checkAgain(config));
         install(config);
+        System.out.println("Tables and columns that the mirror has withheld stay out, even if they are listed above.");
     }
 
     private static void show(ClusterConfig config, List<String> plan) {
