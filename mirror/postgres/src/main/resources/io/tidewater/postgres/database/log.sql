@@ -29,9 +29,14 @@ END $$;
 -- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
 CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  content bytea := convert_to(message::text, 'UTF8');
+  content bytea;
   subtransaction text;
 BEGIN
+  IF message->>'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
+    -- Without a heading it is no mirrored view.
+    message := json_build_object('kind', 'view', 'oid', message -> 'oid', 'keeps_definition', false);
+  END IF;
+  content := convert_to(message::text, 'UTF8');
   IF message->>'kind' = 'tick' THEN
     PERFORM pg_logical_emit_message(true, @mirror@.message_prefix(), content);
     RETURN;
