@@ -148,9 +148,11 @@ class PostgresIT {
 
     private static void assertARunningCaptureTakesUpAnExclusion(TestCluster cluster, Connection source, Connection live)
             throws SQLException {
-        cluster.run("up", "--set", "source.exclude_columns=pgbench_branches.filler").succeeded();
+        cluster.run("up", "--set", "source.exclude_columns=pgbench_branches.filler")
+                .succeeded();
         TestCluster.update(source, "UPDATE pgbench_branches SET bbalance = 4711, filler = 'hidden'");
-        String position = TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
+        String position =
+                TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
         TestCluster.update(live, "SET tidewater.min_position = " + position);
         assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_branches")).containsExactly("1|4711");
     }

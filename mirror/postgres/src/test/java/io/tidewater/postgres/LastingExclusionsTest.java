@@ -112,7 +112,11 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql("ALTER TABLE users RENAME password TO legacy");
         Eventually.until(
                 "the mirror has recorded that",
-                () -> rig.settled().database().topic(Exclusions.RECORD).toString().contains("legacy"));
+                () -> rig.settled()
+                        .database()
+                        .topic(Exclusions.RECORD)
+                        .toString()
+                        .contains("legacy"));
         rig.stopCapture();
         String catalog = Json.text(new CatalogStore(Environment.SYSTEM, rig.store)
                 .load(Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())

@@ -133,7 +133,9 @@ class UnusualDatabasesTest extends OnEachVersion {
             String ddl = "DO $$ BEGIN EXECUTE format('%s', E'\\xe9'); END $$";
             legacy.sql("CREATE TABLE t AS SELECT 1 AS id", ddl.formatted("COMMENT ON TABLE t IS %L"));
             legacy.start();
-            legacy.sql(ddl.formatted("CREATE VIEW literal AS SELECT %L"), ddl.formatted("CREATE VIEW named AS SELECT 1 AS %I"));
+            legacy.sql(
+                    ddl.formatted("CREATE VIEW literal AS SELECT %L"),
+                    ddl.formatted("CREATE VIEW named AS SELECT 1 AS %I"));
             legacy.assertMirrored();
         }
     }

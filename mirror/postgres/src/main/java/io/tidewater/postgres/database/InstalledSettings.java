@@ -79,7 +79,8 @@ public record InstalledSettings(
         requireMatches(link, config, Settings.SOURCE_EXCLUDE_COLUMNS, item -> wasSet.test("excluded_columns", item));
     }
 
-    private static void requireMatches(Link link, ClusterConfig config, Setting<String> setting, Predicate<String> wasSet) {
+    private static void requireMatches(
+            Link link, ClusterConfig config, Setting<String> setting, Predicate<String> wasSet) {
         boolean ofColumns = setting.equals(Settings.SOURCE_EXCLUDE_COLUMNS);
         for (String item : Patterns.items(config.get(setting))) {
             String expression = ofColumns ? Patterns.columns(item) : Patterns.tables(item);

@@ -68,7 +68,7 @@ public final class Readiness {
                 problems.add(fix);
             }
         };
-        long connections = config.get(Settings.SOURCE_COPY_WORKERS) + 14;
+        long connections = config.get(Settings.SOURCE_COPY_WORKERS) + 15;
         String user = link.one("SELECT quote_ident(current_user)", row -> row.getString(1));
         require.accept(
                 "current_setting('server_version_num')::int >= " + MIN_VERSION,

@@ -21,7 +21,9 @@ final class Unhurried implements Fact {
 
     Unhurried(String topic, String query) {
         this.topic = topic;
-        this.query = "WITH found(name, value) AS MATERIALIZED (%s) SELECT * FROM found WHERE @mirror@.is_convertible(name || ' ' || value)".formatted(query);
+        this.query =
+                "WITH found(name, value) AS MATERIALIZED (%s) SELECT * FROM found WHERE @mirror@.is_convertible(name || ' ' || value)"
+                        .formatted(query);
     }
 
     /** The {@link SourceNames}. Only a namesake can hide a table or view, so few names are ever listed. */
