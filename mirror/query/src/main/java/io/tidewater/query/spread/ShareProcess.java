@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.DoubleAdder;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,10 @@ import org.slf4j.LoggerFactory;
 final class ShareProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ShareProcess.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    /** A share is seconds of work. A process that takes this long is killed, since it holds one of few places. */
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
     private static final int MOST_REPLY_BYTES = 1 << 20;
     private static final long HEAP_PER_THREAD = 400L << 20;
 
@@ -104,6 +109,23 @@ final class ShareProcess {
             int number = numbers.incrementAndGet();
             var reply = new CompletableFuture<byte[]>();
             awaited.put(number, reply);
+            var ended =
+                    new CompletableFuture<Boolean>().completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            var _ = ended.thenAccept(inTime -> {
+                if (!inTime) {
+                    process.toHandle().destroyForcibly();
+                }
+            });
+            try {
+                return exchange(number, reply, share, cancellation);
+            } finally {
+                ended.complete(true);
+            }
+        }
+
+        private Optional<ColumnTotals> exchange(
+                int number, CompletableFuture<byte[]> reply, Split share, Cancellation cancellation)
+                throws IOException {
             try {
                 send(new ShareMessage(number, SplitCodec.encode(share)));
                 while (!context.environment().await(reply, CHECK_INTERVAL) && process.isAlive()) {
