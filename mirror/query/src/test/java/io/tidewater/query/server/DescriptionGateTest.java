@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SessionDefaults;
+import io.tidewater.table.schema.SourceRole;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -68,6 +69,16 @@ class DescriptionGateTest {
             server.mirror.describe(DESCRIBED);
             server.mirror.beforeRead = () -> server.mirror.describe(Attributes.NONE);
             assertThat(failure(live, "SELECT count(*) FROM public.numbers")).isEqualTo("55000");
+        }
+    }
+
+    @Test
+    void whatTheThirdReleaseDescribedIsServed() throws SQLException {
+        try (var server = start(Map.of("source.url", URL));
+                Connection live = server.connect()) {
+            server.mirror.describe(Attributes.NONE.withTopic(
+                    SourceRole.TOPIC, Attributes.of(Map.of("", "{\"acts_as\": \"\", \"schemas\": []}"))));
+            assertThat(rows(live, COUNT)).containsExactly("1");
         }
     }
 

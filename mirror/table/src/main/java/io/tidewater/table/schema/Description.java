@@ -7,11 +7,13 @@ import java.util.function.Predicate;
 
 /**
  * Whether the {@link Attributes} of a PostgreSQL source are all there. Until they are, an absent one proves nothing:
- * releases before 0.3.0 stored none, so any column may have a collation and any table row security.
+ * releases before 0.3.0 stored none, so any column may have a collation and any table row security. Release 0.3.0
+ * stored them with no mark, so attributes that were never marked as begun are all there.
  */
 public final class Description {
     public static final String TOPIC = "description";
     public static final Attributes WHOLE = Attributes.of(Map.of("whole", "true"));
+    private static final Attributes BEGUN = Attributes.of(Map.of("whole", "false"));
     public static final String LACKING =
             "at this position the mirror does not know the source's collations, defaults and row security";
     public static final String REMEDY = "Capture describes them some seconds after it starts as 0.3.0 or later."
@@ -23,6 +25,17 @@ public final class Description {
     public static Predicate<Attributes> isAwaited(ClusterConfig config) {
         boolean awaits = !config.get(Settings.SOURCE_URL).isEmpty()
                 && config.get(Settings.QUERY_BEFORE_DESCRIPTION).equals("wait");
-        return database -> awaits && database.get(TOPIC + ".whole").isEmpty();
+        return database -> awaits && !isWhole(database);
+    }
+
+    /** What to store as the first attributes of a database. */
+    public static Attributes begin(Attributes first) {
+        return first.topic(TOPIC).equals(WHOLE) ? first : first.withTopic(TOPIC, BEGUN);
+    }
+
+    private static boolean isWhole(Attributes database) {
+        return database.get(TOPIC + ".whole")
+                .map(Boolean::parseBoolean)
+                .orElseGet(() -> !database.topic(SourceRole.TOPIC).equals(Attributes.NONE));
     }
 }
