@@ -121,6 +121,51 @@ class ViewsIT {
     }
 
     @Test
+    void aViewReadsAColumnWhoseTypeWasChanged() throws SQLException {
+        change("CREATE TABLE retyped (id int PRIMARY KEY, n text); INSERT INTO retyped VALUES (1, '7')");
+        assertSameSoon("TABLE retyped");
+        change("""
+                ALTER TABLE retyped ALTER n TYPE int USING n::int;
+                CREATE VIEW of_retyped AS SELECT n FROM retyped; CREATE VIEW retyped_row AS SELECT to_jsonb(r) FROM retyped r""");
+        assertSameSoon("TABLE of_retyped");
+        assertSameSoon("TABLE retyped_row");
+    }
+
+    @Test
+    void theWholeRowOfAJoinIsRefusedInAView() throws SQLException {
+        change("""
+                CREATE TABLE wages (id int PRIMARY KEY, wage int); INSERT INTO wages VALUES (1, 2); GRANT SELECT (id) ON wages TO clerk;
+                CREATE VIEW join_row AS SELECT to_jsonb(j) FROM (wages CROSS JOIN (SELECT 1 AS n) o) j; ALTER VIEW join_row OWNER TO clerk;
+                CREATE VIEW join_row_inside AS SELECT (SELECT j::text) FROM (wages a JOIN wages b USING (id)) j;
+                CREATE VIEW join_columns AS SELECT j.*, ROW(j.*)::text AS fields FROM (wages CROSS JOIN (SELECT 1 AS n) o) j;
+                ALTER TABLE wages ADD bonus int DEFAULT 9""");
+        assertSameSoon("TABLE join_columns");
+        assertSame("SELECT to_jsonb(j) FROM (wages CROSS JOIN (SELECT 1 AS n) o) j");
+        for (String view : List.of("join_row", "join_row_inside")) {
+            assertThat(failure(live, "TABLE " + view)).startsWith("0A000").contains("whole-row reference");
+        }
+    }
+
+    @Test
+    void viewsThatMultiplyAreRefusedAndKeepNobodyFromRevoking() throws SQLException {
+        var ddl = new StringBuilder("CREATE SCHEMA deep; CREATE VIEW deep.v0 AS SELECT id FROM people;");
+        for (int n = 1; n <= 24; n++) {
+            ddl.append("CREATE VIEW deep.v%d AS SELECT id FROM deep.v%d a JOIN deep.v%2$d b USING (id);"
+                    .formatted(n, n - 1));
+        }
+        change(ddl.toString());
+        try {
+            assertSame("SELECT count(*) FROM deep.v3");
+            assertThat(failure(live, "TABLE deep.v24")).startsWith("54001").contains("views");
+            String cleo = user("cleo", "deep.v1", "deep.v2");
+            cluster.run("user revoke cleo deep.v1").succeeded();
+            assertThat(psql(cleo, "TABLE deep.v1")).contains("permission denied");
+        } finally {
+            change("DROP SCHEMA deep CASCADE");
+        }
+    }
+
+    @Test
     void ddlOnATableDoesNotWaitForTheOtherTablesOfAView() throws SQLException {
         change("CREATE TABLE l (id int); CREATE TABLE r (id int); CREATE VIEW lr AS SELECT l.id FROM l, r");
         try (Connection other = postgres.connect("postgres");

@@ -154,12 +154,13 @@ final class GrantOptions {
                 .flatMap(part -> part);
     }
 
+    /** Not from {@code tidewater.views}, which translates every view. */
     static List<Table> mirroredTables(ClusterConfig config) throws SQLException {
         try (Connection live = DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("live", 0));
                 Statement statement = live.createStatement();
                 ResultSet rows = statement.executeQuery("""
                         SELECT first_id, schema, name, restriction IS NOT NULL FROM pg_tidewater.tables
-                        UNION ALL SELECT id, schema, name, restriction IS NOT NULL FROM pg_tidewater.views""")) {
+                        UNION ALL SELECT id, schema, name, restricted FROM pg_catalog.tidewater_view_ids""")) {
             List<Table> tables = new ArrayList<>();
             while (rows.next()) {
                 tables.add(new Table(rows.getInt(1), rows.getString(2), rows.getString(3), rows.getBoolean(4)));

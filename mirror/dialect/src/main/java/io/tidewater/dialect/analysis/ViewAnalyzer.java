@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -19,12 +20,20 @@ import java.util.Set;
 
 /** Puts the queries of the source's views in place of their names, and notes which relations the reader needs a grant on. */
 final class ViewAnalyzer {
+    /** Views that each read the one before twice take no time to define, and double the plan at each level. */
+    private static final int MAX_EXPANSIONS = 1000;
+
+    /** About what a query's syntax and plan take. */
+    private static final long BYTES_PER_CHARACTER = 16;
+
     private final Analysis analysis;
 
     /** The views whose queries are being analyzed, innermost first. */
     private final Deque<Relation.SourceView> open = new ArrayDeque<>();
 
     private final Set<Relation> guarded = new LinkedHashSet<>();
+
+    private int expansions;
 
     ViewAnalyzer(Analysis analysis) {
         this.analysis = analysis;
@@ -64,7 +73,12 @@ final class ViewAnalyzer {
             throw new PgException(
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "infinite recursion detected in rules for relation \"" + view.name() + "\"");
+        } else if (++expansions > MAX_EXPANSIONS) {
+            throw new PgException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "the query reads views more than %d times, counting those within views".formatted(MAX_EXPANSIONS));
         }
+        Work.charge(BYTES_PER_CHARACTER * view.sql().length());
         open.push(view);
         try {
             Input rows = declared(
@@ -78,6 +92,14 @@ final class ViewAnalyzer {
         } finally {
             open.pop();
         }
+    }
+
+    /**
+     * In a view, a join's whole row has columns, and needs privileges, that the source neither prints nor records. So it is
+     * refused, as that of any padded table without a key is.
+     */
+    Input namedJoin(Input join) {
+        return isInside() ? join.under(join.names().padded()) : join;
     }
 
     /** A relation's columns under the names, and in the order, that they had when the view's query was printed. */

@@ -121,6 +121,12 @@ public final class CatalogRows {
                                 view.definition()
                                         .map(SourceView.Definition::query)
                                         .orElse(null)));
+            case "tidewater_view_ids" ->
+                views.forEach(view -> out.add()
+                        .with("id", view.id())
+                        .with("schema", view.heading().namespace())
+                        .with("name", view.heading().name())
+                        .with("restricted", namespace.views().restriction(view).isPresent()));
             case "tidewater_key_columns" -> keyed().forEach(keyed -> addKeyColumns(keyed, out));
             case "tidewater_visible" ->
                 entries().stream()

@@ -7,6 +7,7 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayDeque;
@@ -135,7 +136,7 @@ public final class MirroredViews {
                 throw refusal(view, "it reads %s, which has row security".formatted(table.name()));
             }
             now = new Relation.Name(table.namespace(), table.name());
-            table.sourceColumns().forEach(column -> columns.put(column.id(), column.name()));
+            table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), column.name()));
             new Mirrored(table, false).computedColumns().forEach(column -> columns.put(column.id(), column.name()));
         }
         requireColumns(view, input, columns);

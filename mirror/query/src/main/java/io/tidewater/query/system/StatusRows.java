@@ -1,6 +1,7 @@
 package io.tidewater.query.system;
 
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Translator;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.sql.Quoting;
@@ -13,7 +14,7 @@ import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import java.time.ZoneOffset;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /** Fills the tables of the schema {@code tidewater}. */
 public final class StatusRows {
@@ -97,19 +98,19 @@ public final class StatusRows {
                         .with("name", view.heading().name())
                         .with("id", view.id())
                         .with("restriction", views.restriction(view).orElse(null))
-                        .with("problem", problem(namespace, view.heading()));
+                        .with("problem", Work.briefly(() -> problem(namespace, view.heading())).orElse(null));
             }
         }
     }
 
-    private static @Nullable String problem(RelationNamespace namespace, SourceView.Heading view) {
+    private static Optional<String> problem(RelationNamespace namespace, SourceView.Heading view) {
         try {
             String sql = "SELECT count(*) FROM %s.%s"
                     .formatted(Quoting.identifier(view.namespace()), Quoting.identifier(view.name()));
             var _ = Translator.translate(sql, List.of(), ZoneOffset.UTC, namespace.catalog("", SearchPath.EMPTY));
-            return null;
+            return Optional.empty();
         } catch (PgException e) {
-            return e.getMessage();
+            return Optional.ofNullable(e.getMessage());
         }
     }
 

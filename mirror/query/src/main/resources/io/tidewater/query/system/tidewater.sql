@@ -44,6 +44,8 @@ CREATE TABLE tidewater.nodes (
 
 CREATE TABLE tidewater.views (schema text, name text, id int4, restriction text, problem text);
 
+CREATE TABLE pg_catalog.tidewater_view_ids (id int4, schema text, name text, restricted bool);
+
 CREATE TABLE tidewater.tables (
   schema text,
   name text,
