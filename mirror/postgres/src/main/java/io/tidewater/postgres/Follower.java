@@ -126,7 +126,7 @@ final class Follower implements AutoCloseable {
                 mirrorWriter,
                 copier,
                 housekeeper::announce,
-                housekeeper.facts()::doubt,
+                housekeeper.facts(),
                 lookAhead,
                 RowLimit.of(context.config()),
                 database.messagePrefix(),

@@ -111,9 +111,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         return health;
     }
 
-    /** The table that cannot be prepared because others keep it locked. */
+    /** The table that cannot be prepared, or the view that cannot be described, because others keep it locked. */
     Optional<String> lockWait() {
-        return lockWait;
+        return lockWait.or(facts::lockWait);
     }
 
     void check() {

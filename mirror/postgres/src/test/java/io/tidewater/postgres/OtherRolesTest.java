@@ -123,7 +123,7 @@ class OtherRolesTest extends OnEachVersion {
                 "TABLE #.secret")) {
             assertThatThrownBy(() -> as("stranger", named(statement))).hasMessageContaining("permission denied");
         }
-        for (String table : List.of("commit_hook", "receipts", "scratch")) {
+        for (String table : List.of("commit_hook", "receipts", "scratch", "view_locks")) {
             assertThatThrownBy(() -> as("pg_write_all_data", named("DELETE FROM #." + table)))
                     .hasMessageContaining("only Tidewater writes");
         }
@@ -183,7 +183,7 @@ class OtherRolesTest extends OnEachVersion {
         as("owner", "DO $$ BEGIN EXECUTE format('CREATE VIEW v AS SELECT %L AS x', repeat('x', 21000000)); END $$");
         Snapshot mirror = rig.assertMirrored();
         assertThat(SourceView.all(mirror.database()))
-                .allMatch(view -> view.definition().isEmpty());
+                .singleElement().matches(view -> view.definition().orElseThrow().query().isEmpty());
     }
 
     private void assertNothingRanAsAnother() {

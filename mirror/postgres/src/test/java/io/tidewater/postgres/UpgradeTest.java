@@ -44,7 +44,7 @@ class UpgradeTest extends OnEachVersion {
         Eventually.until(
                 "the old tables are gone",
                 () -> rig.query("SELECT tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'")
-                        .equals(List.of("commit_hook", "receipts", "scratch")));
+                        .equals(List.of("commit_hook", "receipts", "scratch", "view_locks")));
 
         rig.sql(
                 "ALTER TABLE t ADD n int DEFAULT 5",

@@ -8,6 +8,7 @@ import io.tidewater.postgres.tables.Notice;
 import io.tidewater.table.schema.Attributes;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes the database's attributes to its log when they change, so that they reach the mirror in commit order. */
@@ -33,6 +34,16 @@ public final class Facts {
     /** Says that something else has changed a topic in the mirror, so that it is announced again. Any thread may call it. */
     public void doubt(String topic) {
         announced.remove(topic);
+    }
+
+    /** The same for one view. */
+    public void doubtView(long oid) {
+        views.doubt(oid);
+    }
+
+    /** What has kept a view from being described for some time, because others keep it locked. */
+    public Optional<String> lockWait() {
+        return views.lockWait();
     }
 
     public static void announce(Link link, String topic, Attributes attributes) {

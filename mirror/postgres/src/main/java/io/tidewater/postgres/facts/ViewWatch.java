@@ -1,16 +1,23 @@
 package io.tidewater.postgres.facts;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Announces every view once, and again when anything behind it changes. The event triggers cover only DDL on the view itself. */
 final class ViewWatch {
@@ -19,6 +26,9 @@ final class ViewWatch {
 
     /** The ticks that prove the mirror's freshness wait meanwhile. */
     private static final int MAX_AT_A_TIME = 100;
+
+    /** Ordinary DDL holds its locks for less. */
+    private static final Duration NOTABLE_WAIT = Duration.ofSeconds(5);
 
     /** A value for each view that changes whenever its description may have. Reading them locks nothing. */
     private final Fact versions = new Unhurried(SourceView.TOPIC, """
@@ -36,8 +46,9 @@ final class ViewWatch {
                     SELECT sum(e.xmin::text::bigint) FROM pg_enum e WHERE enumtypid IN (t.oid, t.typelem)))
                   FROM pg_type t WHERE t.oid = object) END) AS version
               FROM (SELECT DISTINCT catalog, object FROM uses) distinct_uses)
-            SELECT v.oid::text, md5(concat_ws(' ', v.xmin, r.xmin, @mirror@.owner_may_read(v.oid, relowner), versions))
-            FROM views v JOIN pg_rewrite r ON ev_class = v.oid AND rulename = '_RETURN' JOIN (
+            SELECT v.oid::text, md5(concat_ws(' ', v.xmin, r.xmin, @mirror@.owner_may_read(v.oid, relowner), excluded, versions))
+            FROM views v LEFT JOIN @mirror@.excluded_inputs(ARRAY(SELECT oid FROM views)) ON reader = v.oid
+            JOIN pg_rewrite r ON ev_class = v.oid AND rulename = '_RETURN' JOIN (
               SELECT oid, string_agg(version, ' ' ORDER BY catalog, object) AS versions FROM uses JOIN objects USING (catalog, object) GROUP BY oid
             ) used ON used.oid = v.oid""");
 
@@ -45,6 +56,14 @@ final class ViewWatch {
 
     /** Those that failed go to the back, so that a locked table holds up only its own views. */
     private final SequencedSet<String> due = new LinkedHashSet<>();
+
+    /** Those whose definitions DDL has taken from the mirror, even if it changed nothing. */
+    private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+
+    /** When each of those that are due was first found locked, earliest first. */
+    private final SequencedMap<String, Long> lockedSinceNanos = new LinkedHashMap<>();
+
+    private volatile Optional<String> lockWait = Optional.empty();
 
     /** A new mirror must have all views before it is read. */
     private int allowance;
@@ -55,20 +74,42 @@ final class ViewWatch {
         allowance = announced.isEmpty() ? Integer.MAX_VALUE : MAX_AT_A_TIME;
     }
 
+    /** Any thread may call it. */
+    void doubt(long oid) {
+        doubted.add(Long.toString(oid));
+    }
+
+    /** Any thread may ask. */
+    Optional<String> lockWait() {
+        return lockWait;
+    }
+
     void announceChanges(Link link) {
+        Iterables.consumingIterable(doubted).forEach(due::add);
         Map<String, String> now = versions.read(link).values();
         Sets.union(now.keySet(), announced.keySet()).stream()
                 .filter(oid -> !Objects.equals(now.get(oid), announced.get(oid)))
                 .forEach(due::add);
+        announceDue(link, now);
+        lockWait = Optional.ofNullable(lockedSinceNanos.firstEntry())
+                .filter(since -> System.nanoTime() - since.getValue() > NOTABLE_WAIT.toNanos())
+                .map(since -> link.query("SELECT ?::oid::regclass::text", row -> row.getString(1), since.getKey())
+                        .getFirst())
+                .map("the view %s or on what it reads"::formatted);
+    }
+
+    private void announceDue(Link link, Map<String, String> now) {
         int failures = 0;
         List<String> next = due.stream().limit(allowance).toList();
         allowance = MAX_AT_A_TIME;
         for (String oid : next) {
             if (link.test("SELECT @mirror@.announce_view_unless_locked(?::oid)", oid)) {
                 due.remove(oid);
+                lockedSinceNanos.remove(oid);
                 announced.compute(oid, (_, _) -> now.get(oid));
             } else {
                 due.addLast(oid);
+                lockedSinceNanos.putIfAbsent(oid, System.nanoTime());
                 if (++failures == MAX_FAILURES) {
                     return;
                 }

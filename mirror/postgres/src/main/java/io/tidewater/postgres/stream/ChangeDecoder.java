@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Receipts;
+import io.tidewater.postgres.facts.Facts;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirrorWriter;
 import io.tidewater.postgres.tables.MirroredTable;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class ChangeDecoder {
     private final MirrorWriter mirrorWriter;
     private final Copier copier;
     private final LongConsumer announce;
-    private final Consumer<String> doubtTopic;
+    private final Facts facts;
     private final LookAhead lookAhead;
     private final String noticePrefix;
     private final Receipts receipts;
@@ -53,7 +53,7 @@ public final class ChangeDecoder {
 
     /**
      * @param announce asks for a fresh description of the table with an oid
-     * @param doubtTopic asks the same for a topic of the database's attributes
+     * @param facts takes the same requests for the database's attributes
      */
     public ChangeDecoder(
             Catalog catalog,
@@ -61,7 +61,7 @@ public final class ChangeDecoder {
             MirrorWriter mirrorWriter,
             Copier copier,
             LongConsumer announce,
-            Consumer<String> doubtTopic,
+            Facts facts,
             LookAhead lookAhead,
             RowLimit limit,
             String noticePrefix,
@@ -75,7 +75,7 @@ public final class ChangeDecoder {
         this.mirrorWriter = mirrorWriter;
         this.copier = copier;
         this.announce = announce;
-        this.doubtTopic = doubtTopic;
+        this.facts = facts;
         this.noticePrefix = noticePrefix;
         this.upkeep = upkeep;
         this.toMirror = new RowEvents.Changes() {
@@ -164,10 +164,15 @@ public final class ChangeDecoder {
             case Notice.Dropped(long oid) -> upkeep.dropped(oid);
             case Notice.Doubted(long oid) -> announce.accept(oid);
             case Notice.Learned learned -> catalog.learn(learned);
-            case Notice.View view -> catalog.learn(view);
+            case Notice.View view -> {
+                catalog.learn(view);
+                if (view.isDoubted()) {
+                    facts.doubtView(view.oid());
+                }
+            }
             case Notice.Hiding hiding -> {
                 catalog.learn(hiding);
-                doubtTopic.accept(SourceNames.TOPIC); // It may be gone again before anyone looks.
+                facts.doubt(SourceNames.TOPIC); // It may be gone again before anyone looks.
             }
             case Notice.Listed _ -> listed = true;
             case Notice.Tick _ -> {}

@@ -6,6 +6,7 @@ import io.tidewater.base.Json;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
 import java.util.Collection;
@@ -280,8 +281,9 @@ public final class Catalog {
     }
 
     /** The first change says everything, in case the mirror has attributes that this catalog never knew. */
-    private void describeDatabase(Attributes now) {
-        if (!now.equals(database)) {
+    private void describeDatabase(Attributes learned) {
+        if (!learned.equals(database)) {
+            Attributes now = database.equals(Attributes.NONE) ? Description.begin(learned) : learned;
             mirrorWriter.describeDatabase(
                     describedDatabase ? AttributeChange.between(database, now) : AttributeChange.replacingAll(now));
             describedDatabase = true;

@@ -82,7 +82,12 @@ public sealed interface Notice {
             Optional<SourceView.Heading> heading,
             Optional<SourceView.Definition> definition,
             boolean keepsDefinition)
-            implements Notice {}
+            implements Notice {
+        /** Whether it leaves the view without a definition until capture prints one. */
+        public boolean isDoubted() {
+            return heading.isPresent() && definition.isEmpty() && !keepsDefinition;
+        }
+    }
 
     /** A relation that is not mirrored has just come to share its name with a table. */
     record Hiding(String namespace, String name) implements Notice {}

@@ -12,7 +12,8 @@ BEGIN
       -- pg_dump locks and reads every table.
       ('SELECT', 'TABLE @mirror@.commit_hook', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.receipts', 'PUBLIC'),
-      ('SELECT', 'TABLE @mirror@.scratch', 'PUBLIC')),
+      ('SELECT', 'TABLE @mirror@.scratch', 'PUBLIC'),
+      ('SELECT', 'TABLE @mirror@.view_locks', 'PUBLIC')),
     granted AS (
       SELECT privilege_type, object, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
       FROM pg_namespace n, LATERAL (
@@ -37,7 +38,7 @@ END $$;
 DO $$
 DECLARE own regclass;
 BEGIN
-  FOREACH own IN ARRAY '{@mirror@.commit_hook, @mirror@.receipts, @mirror@.scratch}'::regclass[] LOOP
+  FOREACH own IN ARRAY '{@mirror@.commit_hook, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
     IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = own AND tgname = 'refuse') THEN
       EXECUTE format('CREATE TRIGGER refuse BEFORE INSERT OR UPDATE OR DELETE ON %s
         WHEN (NOT has_schema_privilege(%L, %L)) EXECUTE FUNCTION @mirror@.refuse()', own, '@mirror@', 'CREATE');

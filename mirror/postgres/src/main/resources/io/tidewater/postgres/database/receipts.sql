@@ -8,9 +8,8 @@ DO $$ BEGIN
     CREATE INDEX ON @mirror@.receipts (place);
     -- Its rows last for one statement.
     CREATE UNLOGGED TABLE @mirror@.scratch (relation oid, note text);
-    -- These are only ever locked. Any role could hold an advisory lock.
+    -- It is only ever locked. Any role could hold an advisory lock.
     CREATE VIEW @mirror@.publication_lock AS SELECT;
-    CREATE VIEW @mirror@.views_lock AS SELECT;
   END IF;
 END $$;
 

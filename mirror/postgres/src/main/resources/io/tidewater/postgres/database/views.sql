@@ -30,6 +30,24 @@ BEGIN RETURN NOT EXISTS (SELECT FROM @mirror@.view_uses(target) WHERE CASE
   ELSE NOT has_column_privilege(owner, object, part::smallint, 'SELECT') END);
 END $$;
 
+-- The views that read an excluded table or column, even through other views, each with one such. Their literals may be its values.
+CREATE OR REPLACE FUNCTION @mirror@.excluded_inputs (targets oid[]) RETURNS TABLE (reader oid, excluded text) LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN QUERY
+  WITH RECURSIVE below(relation) AS (
+    SELECT unnest(targets) UNION SELECT object FROM below, @mirror@.view_uses(relation) WHERE catalog = 'pg_class'::regclass),
+  uses AS MATERIALIZED (SELECT relation AS view, object, part FROM below, @mirror@.view_uses(relation) WHERE catalog = 'pg_class'::regclass),
+  tables AS MATERIALIZED (SELECT relation FROM below WHERE (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)),
+  parts(object, number, name) AS MATERIALIZED (
+    SELECT relation, NULL, @mirror@.qualified_name(relation) FROM tables
+    WHERE @mirror@.obstacle(coalesce(pg_partition_root(relation), relation)) ~ '^(excluded|withheld)'
+    UNION ALL SELECT relation, (hidden).number, format('the column %s.%s', @mirror@.qualified_name(relation), (hidden).name)
+    FROM tables, @mirror@.hidden_columns(relation) WHERE NOT allowed),
+  above(view, name) AS (
+    SELECT view, name FROM uses JOIN parts USING (object) WHERE number IS NULL OR number = part OR @mirror@.uses_whole_row(view, object)
+    UNION SELECT uses.view, name FROM above JOIN uses ON object = above.view)
+  SELECT view, min(name) FROM above WHERE view = ANY (targets) GROUP BY view;
+END $$;
+
 -- Null unless the view is mirrored. It locks nothing.
 CREATE OR REPLACE FUNCTION @mirror@.view_heading (target oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
@@ -64,10 +82,16 @@ SET
   extra_float_digits = 3
 SET
   bytea_output = 'hex' AS $$
-DECLARE printed text := pg_get_viewdef(target);
-BEGIN RETURN (
+DECLARE
+  printed text := pg_get_viewdef(target);
+  omission text;
+BEGIN
+omission := coalesce((SELECT format('it reads %s, which is not mirrored', excluded) FROM @mirror@.excluded_inputs(ARRAY[target])),
+  -- Capture must be able to read every notice.
+  CASE WHEN octet_length(printed) >= 1000000 THEN 'its definition has 1 MB or more' END);
+RETURN (
   WITH uses AS MATERIALIZED (SELECT * FROM @mirror@.view_uses(target))
-  SELECT json_build_object('query', printed,
+  SELECT json_build_object('query', CASE WHEN omission IS NULL THEN printed END, 'omission', omission,
     'own_routine', (SELECT min(pg_describe_object(catalog, object, 0)) FROM uses
       WHERE catalog = 'pg_proc'::regclass OR (catalog = 'pg_operator'::regclass AND NOT EXISTS (
         SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
@@ -79,16 +103,29 @@ BEGIN RETURN (
         FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, @mirror@.uses_whole_row(target, c.oid) whole
       WHERE c.oid = ANY (ARRAY(SELECT object FROM uses WHERE catalog = 'pg_class'::regclass)) ORDER BY c.oid))
-  -- Capture must be able to read every notice.
-  WHERE octet_length(printed) < 1000000);
+  WHERE printed IS NOT NULL);
+END $$;
+
+-- A lock for each view, which no other role can take. It is always empty: a row that an open transaction has inserted
+-- makes an overlapping one wait, even once it is deleted.
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.view_locks (views int8range, holders int8range, EXCLUDE USING gist (views WITH &&, holders WITH &&));
+
+-- Transactions that announce a view share its lock, and capture takes it alone. So its word never commits after a newer one.
+CREATE OR REPLACE FUNCTION @mirror@.lock_view (target oid, alone boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  holder bigint := CASE WHEN NOT alone THEN pg_current_xact_id()::text::bigint END;
+  place tid;
+BEGIN
+  INSERT INTO @mirror@.view_locks VALUES (int8range(target::bigint, target::bigint, '[]'), int8range(holder, holder, '[]'))
+  RETURNING ctid INTO place;
+  DELETE FROM @mirror@.view_locks WHERE ctid = place;
 END $$;
 
 -- The query is 'printed', 'kept' as the mirror has it, or 'doubted' until capture prints it.
 CREATE OR REPLACE FUNCTION @mirror@.announce_view (target oid, query text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE definition json;
 BEGIN
-  -- Transactions that announce views share this lock, and capture takes it alone. So its word never commits after a newer one.
-  LOCK TABLE @mirror@.views_lock IN ROW EXCLUSIVE MODE;
+  PERFORM @mirror@.lock_view(target, false);
   -- DDL acts on the newest catalog, but these functions read it as of the transaction's snapshot.
   IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
     query := 'doubted';
@@ -112,10 +149,10 @@ SET
 SET
   lock_timeout = '50ms' AS $$
 BEGIN
-  LOCK TABLE @mirror@.views_lock IN SHARE ROW EXCLUSIVE MODE NOWAIT;
+  PERFORM @mirror@.lock_view(target, true);
   PERFORM @mirror@.announce_view(target, 'printed');
   RETURN true;
-EXCEPTION WHEN lock_not_available THEN
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   RETURN false;
 END $$;
 

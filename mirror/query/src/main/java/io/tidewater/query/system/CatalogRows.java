@@ -119,7 +119,7 @@ public final class CatalogRows {
                         .with(
                                 "query",
                                 view.definition()
-                                        .map(SourceView.Definition::query)
+                                        .flatMap(SourceView.Definition::query)
                                         .orElse(null)));
             case "tidewater_view_ids" ->
                 views.forEach(view -> out.add()

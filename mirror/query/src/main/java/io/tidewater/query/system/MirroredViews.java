@@ -113,7 +113,7 @@ public final class MirroredViews {
         return new Relation.SourceView(
                 heading.namespace(),
                 heading.name(),
-                definition.query(),
+                definition.query().orElseThrow(() -> refusal(view, definition.omission().orElseThrow())),
                 columns(view),
                 definition.inputs().stream().map(input -> bind(view, input)).toList(),
                 heading.invoker(),

@@ -1,0 +1,74 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.testkit.Eventually;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What capture publishes of views, and when. */
+class ViewDescriptionTest extends OnEachVersion {
+    @Test
+    void aViewIsDescribedAgainAfterDdlThatChangedNothing() {
+        rig.sql("CREATE TYPE mood AS ENUM ('ok', 'renamed'); CREATE VIEW moody AS SELECT 'ok'::mood AS m");
+        rig.start();
+        rig.sql("ALTER TYPE mood ADD VALUE IF NOT EXISTS 'renamed'");
+        rig.caughtUp();
+        Eventually.until("the view has a definition", () -> view("moody").definition().isPresent());
+    }
+
+    @Test
+    void anOpenTransactionHoldsUpOnlyTheViewsThatItTouchedAndTheyAreNamed() throws SQLException {
+        Roles.install(rig, true);
+        rig.sql("""
+                CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE secret (id int); GRANT SELECT ON secret TO owner;
+                SET ROLE owner; CREATE VIEW apart AS TABLE secret; CREATE VIEW touched AS SELECT id, 'ok'::mood::text AS m FROM secret;
+                RESET ROLE""");
+        rig.start();
+        try (Connection migration = rig.connect()) {
+            migration.setAutoCommit(false);
+            migration.createStatement().execute("CREATE VIEW unrelated AS SELECT 1; ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'");
+            rig.sql("SET lock_timeout = '20s'; ALTER VIEW touched SET (security_barrier); REVOKE SELECT ON secret FROM owner");
+            Eventually.until("the revocation shows", () -> !view("apart").heading().permitted());
+            rig.awaitProblem("Waiting for a lock on the view public.touched");
+            migration.commit();
+        }
+        Eventually.until("the other view follows", () -> query("touched").orElse("").contains("'fine'"));
+        assertThat(view("touched").heading().permitted()).isFalse();
+        Eventually.until("the problem has gone", () -> rig.problems().isEmpty());
+    }
+
+    @Test
+    void theTextOfAViewThatReadsWhatIsExcludedStaysOut() {
+        rig.sql("""
+                CREATE TABLE people (id int PRIMARY KEY, ssn text); CREATE TABLE keys (k text);
+                CREATE VIEW direct AS SELECT id, ssn FROM people WHERE ssn <> 'private';
+                CREATE VIEW harmless AS SELECT id FROM people""");
+        rig.set("source.exclude_columns", "people.ssn");
+        rig.set("source.exclude_tables", "keys");
+        rig.start();
+        rig.sql("""
+                CREATE VIEW above AS SELECT id FROM direct WHERE ssn = 'private';
+                CREATE VIEW by_row AS SELECT 1 FROM people p WHERE to_jsonb(p) ->> 'ssn' = 'private';
+                CREATE VIEW by_row_too AS SELECT id FROM people p WHERE to_jsonb(p) ->> 'ssn' = 'private';
+                CREATE VIEW by_key AS SELECT 1 FROM keys WHERE k = 'private'""");
+        assertThat(rig.settled().database().values().toString()).doesNotContain("private");
+        assertThat(query("harmless")).isPresent();
+
+        rig.sql("DROP VIEW by_row, by_row_too; CREATE OR REPLACE VIEW direct AS SELECT id, ''::text AS ssn FROM people");
+        Eventually.until("a view that no longer reads it has its text", () -> query("above").isPresent());
+    }
+
+    private Optional<String> query(String name) {
+        return view(name).definition().flatMap(SourceView.Definition::query);
+    }
+
+    private SourceView view(String name) {
+        List<SourceView> views = SourceView.all(rig.published().database());
+        return views.stream().filter(view -> view.heading().name().equals(name)).findFirst().orElseThrow();
+    }
+}
