@@ -17,7 +17,7 @@ PostgreSQL stores a view as a tree of oids. Only `pg_get_viewdef` turns that int
 `CREATE VIEW` holds those locks anyway. A query node reads the text under its old names, so it follows a swap of two tables or two columns as PostgreSQL does.
 
 Capture prints a view again whenever a fingerprint of what it depends on changes. That covers the first copy, privileges, and the text in the catalog. Its word must not commit
-after a newer one. Triggers share one advisory lock, and capture only tries for it alone, so migrations never wait for each other, and for capture only while it prints one view.
+after a newer one. Triggers share a [lock for each view](bugs/open-transaction-holds-up-all-views.md), and capture only tries for it alone, so migrations never wait for each other, and for capture only while it prints one view.
 
 With 2,000 views over 200 tables, one look at the fingerprints took 190 ms, and `CREATE VIEW` about 5 ms in all, on a busy machine.
 

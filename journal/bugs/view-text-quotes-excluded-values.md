@@ -1,0 +1,11 @@
+# A view's text could carry values of an excluded column
+
+**How it showed.** `CREATE VIEW by_ssn AS SELECT id FROM people WHERE ssn = '…'` could not be read, but its text was in the bucket and in `pg_views`. No release had it.
+
+**Cause.** Every mirrored view was stored with its text.
+
+**Fix.** `excluded_inputs` finds the views that read an excluded table or column, directly, through a table's whole row or through other views. Their notices carry a reason in place of the text. The result is part of the fingerprint, so the text comes when the reason goes.
+
+**Test.** `ViewDescriptionTest.theTextOfAViewThatReadsWhatIsExcludedStaysOut`, which failed before.
+
+**Left.** By reading, a view that reaches the column only through a join's whole row or a function keeps its text: PostgreSQL records no dependency there.

@@ -1,0 +1,11 @@
+# A view that used a join's whole row showed other columns than at the source
+
+**How it showed.** `SELECT to_jsonb(j) FROM (a JOIN b ON id = k) j` in a view showed columns that were added or renamed later. It also showed columns that the view's owner may not read. No release had it.
+
+**Cause.** PostgreSQL fixes a join's columns at `CREATE VIEW`, but prints `j.*` and records no dependency on them. Only a table's whole row was recognized.
+
+**Fix.** Within a view that reference gets `0A000`. A join's single columns, and `j.*` where PostgreSQL expands it, still work.
+
+**Test.** `ViewsIT.theWholeRowOfAJoinIsRefusedInAView`, which got an answer before.
+
+**Cost.** Such a view cannot be read even while its answer would be right.
