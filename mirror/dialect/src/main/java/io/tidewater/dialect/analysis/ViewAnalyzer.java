@@ -23,8 +23,8 @@ final class ViewAnalyzer {
     /** Views that each read the one before twice take no time to define, and double the plan at each level. */
     private static final int MAX_EXPANSIONS = 1000;
 
-    /** About what a query's syntax and plan take. */
-    private static final long BYTES_PER_CHARACTER = 16;
+    /** The lexer charges for tokens, but not for the copies of a long literal. */
+    private static final long BYTES_PER_CHARACTER = 4;
 
     private final Analysis analysis;
 
