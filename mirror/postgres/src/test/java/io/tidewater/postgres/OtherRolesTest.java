@@ -183,7 +183,8 @@ class OtherRolesTest extends OnEachVersion {
         as("owner", "DO $$ BEGIN EXECUTE format('CREATE VIEW v AS SELECT %L AS x', repeat('x', 21000000)); END $$");
         Snapshot mirror = rig.assertMirrored();
         assertThat(SourceView.all(mirror.database()))
-                .singleElement().matches(view -> view.definition().orElseThrow().query().isEmpty());
+                .singleElement()
+                .matches(view -> view.definition().orElseThrow().query().isEmpty());
     }
 
     private void assertNothingRanAsAnother() {

@@ -18,7 +18,8 @@ class ViewDescriptionTest extends OnEachVersion {
         rig.start();
         rig.sql("ALTER TYPE mood ADD VALUE IF NOT EXISTS 'renamed'");
         rig.caughtUp();
-        Eventually.until("the view has a definition", () -> view("moody").definition().isPresent());
+        Eventually.until(
+                "the view has a definition", () -> view("moody").definition().isPresent());
     }
 
     @Test
@@ -31,13 +32,18 @@ class ViewDescriptionTest extends OnEachVersion {
         rig.start();
         try (Connection migration = rig.connect()) {
             migration.setAutoCommit(false);
-            migration.createStatement().execute("CREATE VIEW unrelated AS SELECT 1; ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'");
-            rig.sql("SET lock_timeout = '20s'; ALTER VIEW touched SET (security_barrier); REVOKE SELECT ON secret FROM owner");
-            Eventually.until("the revocation shows", () -> !view("apart").heading().permitted());
+            migration
+                    .createStatement()
+                    .execute("CREATE VIEW unrelated AS SELECT 1; ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'");
+            rig.sql(
+                    "SET lock_timeout = '20s'; ALTER VIEW touched SET (security_barrier); REVOKE SELECT ON secret FROM owner");
+            Eventually.until(
+                    "the revocation shows", () -> !view("apart").heading().permitted());
             rig.awaitProblem("Waiting for a lock on the view public.touched");
             migration.commit();
         }
-        Eventually.until("the other view follows", () -> query("touched").orElse("").contains("'fine'"));
+        Eventually.until(
+                "the other view follows", () -> query("touched").orElse("").contains("'fine'"));
         assertThat(view("touched").heading().permitted()).isFalse();
         Eventually.until("the problem has gone", () -> rig.problems().isEmpty());
     }
@@ -59,8 +65,11 @@ class ViewDescriptionTest extends OnEachVersion {
         assertThat(rig.settled().database().values().toString()).doesNotContain("private");
         assertThat(query("harmless")).isPresent();
 
-        rig.sql("DROP VIEW by_row, by_row_too; CREATE OR REPLACE VIEW direct AS SELECT id, ''::text AS ssn FROM people");
-        Eventually.until("a view that no longer reads it has its text", () -> query("above").isPresent());
+        rig.sql(
+                "DROP VIEW by_row, by_row_too; CREATE OR REPLACE VIEW direct AS SELECT id, ''::text AS ssn FROM people");
+        Eventually.until(
+                "a view that no longer reads it has its text",
+                () -> query("above").isPresent());
     }
 
     private Optional<String> query(String name) {
@@ -69,6 +78,9 @@ class ViewDescriptionTest extends OnEachVersion {
 
     private SourceView view(String name) {
         List<SourceView> views = SourceView.all(rig.published().database());
-        return views.stream().filter(view -> view.heading().name().equals(name)).findFirst().orElseThrow();
+        return views.stream()
+                .filter(view -> view.heading().name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 }

@@ -73,7 +73,8 @@ final class FromAnalyzer {
             case Source.Function function -> function(function, outer.inner(before));
             case Source.Join join -> join(join, before);
             case Source.Sampled sampled -> sampled(sampled);
-            case Source.Renamed renamed -> analysis.views.namedJoin(aliased(item(renamed.join(), before), "", renamed.alias()));
+            case Source.Renamed renamed ->
+                analysis.views.namedJoin(aliased(item(renamed.join(), before), "", renamed.alias()));
         };
     }
 

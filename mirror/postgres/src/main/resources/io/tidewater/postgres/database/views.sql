@@ -108,7 +108,18 @@ END $$;
 
 -- A lock for each view, which no other role can take. It is always empty: a row that an open transaction has inserted
 -- makes an overlapping one wait, even once it is deleted.
-CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.view_locks (views int8range, holders int8range, EXCLUDE USING gist (views WITH &&, holders WITH &&));
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.view_locks (
+  views int8range,
+  holders int8range,
+  EXCLUDE USING gist (
+    views
+    WITH
+      &&,
+      holders
+    WITH
+      &&
+  )
+);
 
 -- Transactions that announce a view share its lock, and capture takes it alone. So its word never commits after a newer one.
 CREATE OR REPLACE FUNCTION @mirror@.lock_view (target oid, alone boolean) RETURNS void LANGUAGE plpgsql AS $$

@@ -113,7 +113,9 @@ public final class MirroredViews {
         return new Relation.SourceView(
                 heading.namespace(),
                 heading.name(),
-                definition.query().orElseThrow(() -> refusal(view, definition.omission().orElseThrow())),
+                definition
+                        .query()
+                        .orElseThrow(() -> refusal(view, definition.omission().orElseThrow())),
                 columns(view),
                 definition.inputs().stream().map(input -> bind(view, input)).toList(),
                 heading.invoker(),

@@ -98,7 +98,10 @@ public final class StatusRows {
                         .with("name", view.heading().name())
                         .with("id", view.id())
                         .with("restriction", views.restriction(view).orElse(null))
-                        .with("problem", Work.briefly(() -> problem(namespace, view.heading())).orElse(null));
+                        .with(
+                                "problem",
+                                Work.briefly(() -> problem(namespace, view.heading()))
+                                        .orElse(null));
             }
         }
     }

@@ -39,7 +39,8 @@ public record SourceView(int id, long oid, Heading heading, Optional<Definition>
      * @param omission why there is no query, if there is none
      * @param ownRoutine a function or operator that it uses, and that is not one of PostgreSQL's
      */
-    public record Definition(Optional<String> query, Optional<String> omission, List<Input> inputs, Optional<String> ownRoutine) {}
+    public record Definition(
+            Optional<String> query, Optional<String> omission, List<Input> inputs, Optional<String> ownRoutine) {}
 
     /** @param whole whether the query uses its row as one value, which then has the columns of the moment */
     public record Input(long oid, String namespace, String name, List<InputColumn> columns, boolean whole) {}
