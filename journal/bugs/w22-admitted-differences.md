@@ -5,7 +5,7 @@
 | Running totals of floats | DuckDB adds a frame in a tree. | `WindowFolds` collects each partition, goes through its frames in Java as PostgreSQL does, and joins the results back. In a correlated subquery, or with `EXCLUDE`, each frame is collected. |
 | `stddev` of close values | DuckDB's running mean drifts. | Values and products are cut into pieces of 18 bits, whose sums are exact where values are close. Java finishes in decimals. |
 | `clock_timestamp()` | It was the statement's start. | It reads the clock for each row. `pg_sleep` runs even if its value is not used. |
-| Modifiers and collations in the catalog | Not mirrored, or not shown. | Columns carry a `modifier`, and the database a topic `server`. `pg_collation` lists the columns' collations. |
+| Modifiers and collations in the catalog | Not mirrored, or not shown. | Columns carry a `modifier`, and the database `session.server`. `pg_collation` lists the columns' collations. |
 | `pg_typeof` of a domain or a table's row | The mirror has no such types. | `0A000`. Columns say whether they have a domain. |
 | Whole powers on version 16 and later | Another scale. | It follows the source's version. |
 

@@ -1,5 +1,9 @@
 package io.tidewater.postgres.facts;
 
+import io.tidewater.table.schema.SourceServer;
+
+import java.util.stream.Collectors;
+
 import com.google.common.base.Ascii;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.postgres.database.BareConnection;
@@ -91,11 +95,21 @@ final class DefaultSettings implements Fact {
                 it -> roles.computeIfAbsent(it.role(), _ -> new TreeMap<>()).put(it.name(), it.value()));
         Map<String, String> database = roles.getOrDefault("", Map.of());
         roles.remove("");
-        defaults = new SessionDefaults(now.owner(), server, database, roles).toTopic();
+        defaults = new SessionDefaults(now.owner(), server, database, roles).toTopic().withTopic(SourceServer.TOPIC, server(link));
         return defaults;
     }
 
-    /** For the settings that the database or the mirror's own role overrides, so that no connection of ours shows them. */
+    /** None of it changes while the server runs. */
+private static Attributes server(Link link) {
+    return Attributes.of(link.query("""
+                    SELECT key, value FROM pg_database d, json_each_text(json_build_object(
+                      'version', current_setting('server_version_num')::int / 10000, 'provider', datlocprovider, 'collate', datcollate,
+                      'ctype', datctype, 'locale', coalesce(to_json(d) ->> 'datlocale', to_json(d) ->> 'daticulocale', '')))
+                    WHERE datname = current_database()""", row -> Map.entry(row.getString(1), row.getString(2))).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+}
+
+/** For the settings that the database or the mirror's own role overrides, so that no connection of ours shows them. */
     private static Map<String, String> guess(Link link, Version version) {
         Map<String, String> server = new TreeMap<>();
         NAMES.forEach(name -> server.put(name, Convention.UNKNOWN));

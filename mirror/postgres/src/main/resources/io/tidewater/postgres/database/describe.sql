@@ -21,7 +21,10 @@ BEGIN RETURN (
       THEN (SELECT xmin::text::bigint FROM pg_attribute WHERE attrelid = a.attrelid AND attnum = a.attnum) ELSE 0 END,
     -- 100 is the database's collation.
     'attributes', json_strip_nulls(json_build_object(
-      'collation', CASE WHEN a.attcollation NOT IN (0, 100) OR t.typcollation <> a.attcollation THEN a.attcollation::text END)),
+      'collation', CASE WHEN a.attcollation NOT IN (0, 100) OR t.typcollation <> a.attcollation THEN a.attcollation::text END,
+      -- The mirror's own types hold the lengths of strings.
+      'modifier', CASE WHEN under.typmod >= 0 AND t.oid < 16384 AND t.oid NOT IN (1042, 1043) THEN under.typmod::text END,
+      'domain', CASE WHEN t.oid <> a.atttypid THEN 'true' END)),
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
     'spelled_by', CASE WHEN @mirror@.is_spelled(a.atttypid) THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
     'type_name', coalesce((

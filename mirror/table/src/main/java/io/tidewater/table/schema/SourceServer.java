@@ -7,11 +7,12 @@ package io.tidewater.table.schema;
  * @param provider as {@code pg_database} has it, like the locales; those that it lacks are empty
  */
 public record SourceServer(int version, String provider, String collate, String ctype, String locale) {
-    public static final String TOPIC = "server";
+    /** Within that of the {@link SessionDefaults}. */
+public static final String TOPIC = "server";
 
     /** With the built-in source's values for what is not known. */
     public static SourceServer of(Attributes database) {
-        Attributes topic = database.topic(TOPIC);
+        Attributes topic = database.topic(SessionDefaults.TOPIC).topic(TOPIC);
         return new SourceServer(
                 Integer.parseInt(topic.get("version").orElse("15")),
                 topic.get("provider").orElse("c"),
