@@ -1,20 +1,19 @@
 package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Corpus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tidewater.testkit.corpus.Corpus;
-
-import java.sql.SQLException;
 
 /** What queries learn of a PostgreSQL 18 in the locale en_US: its names, types and collations, and only as far as they are granted. */
 class SourceDescriptionIT {
@@ -48,7 +47,13 @@ class SourceDescriptionIT {
         }
         cluster = TestCluster.ofPostgres(dir, postgres.url("shop"));
         cluster.awaitPostgres();
-        ana = cluster.run("user add", "ana", "admitted", "invoked").succeeded().out().lines().findFirst().orElseThrow().replaceAll(".*'(.*)'", "$1");
+        ana = cluster.run("user add", "ana", "admitted", "invoked")
+                .succeeded()
+                .out()
+                .lines()
+                .findFirst()
+                .orElseThrow()
+                .replaceAll(".*'(.*)'", "$1");
     }
 
     @AfterAll
@@ -58,50 +63,63 @@ class SourceDescriptionIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SET search_path = sales, public; SELECT 'sales.leads'::regclass, 'public.leads'::regclass, pg_typeof(stage), pg_typeof(stages), about FROM leads ORDER BY id",
-        "SET search_path = sales, public; SELECT to_regtype('stage'), to_regtype('public.stage'), 'stage[]'::regtype, to_regtype('finding'), enum_range(NULL::stage) FROM leads, public.leads p",
-        "SET search_path = sales; SELECT to_regtype('finding'), 'public.finding'::regtype, about FROM leads ORDER BY id",
-        "SELECT to_regtype('stage'), pg_typeof(stage), about FROM sales.leads ORDER BY id",
-        "SET search_path = sales, public; SELECT nspname, pg_type_is_visible(t.oid) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'stage' ORDER BY 1",
-        "SELECT greatest(NULL, note, 'Y'), least(NULL, note, 'Y'), note::name < 'Y', greatest(note::name, 'Y') FROM leads ORDER BY id",
-        "SELECT format_type(atttypid, atttypmod), collname FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'sizes'::regclass AND attnum > 0 ORDER BY attnum",
-        "SELECT datetime_precision, character_maximum_length, numeric_precision, collation_name FROM information_schema.columns WHERE table_name = 'sizes' ORDER BY ordinal_position",
-        "SELECT datcollate, datctype, datlocprovider FROM pg_database WHERE datname = current_database()",
-        "SELECT pg_typeof(id) FROM leads",
-        "SELECT power(b, e) FROM unnest('{10, 7.2, -0.003, 123456789.123456789123, 0.9999, 10000, 0}'::numeric[]) b, unnest('{-20, 5, 0, 1.000, 31}'::numeric[]) e WHERE b <> 0 OR e > 0 ORDER BY b, e"
-    })
+    @ValueSource(
+            strings = {
+                "SET search_path = sales, public; SELECT 'sales.leads'::regclass, 'public.leads'::regclass, pg_typeof(stage), pg_typeof(stages), about FROM leads ORDER BY id",
+                "SET search_path = sales, public; SELECT to_regtype('stage'), to_regtype('public.stage'), 'stage[]'::regtype, to_regtype('finding'), enum_range(NULL::stage) FROM leads, public.leads p",
+                "SET search_path = sales; SELECT to_regtype('finding'), 'public.finding'::regtype, about FROM leads ORDER BY id",
+                "SELECT to_regtype('stage'), pg_typeof(stage), about FROM sales.leads ORDER BY id",
+                "SET search_path = sales, public; SELECT nspname, pg_type_is_visible(t.oid) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'stage' ORDER BY 1",
+                "SELECT greatest(NULL, note, 'Y'), least(NULL, note, 'Y'), note::name < 'Y', greatest(note::name, 'Y') FROM leads ORDER BY id",
+                "SELECT format_type(atttypid, atttypmod), collname FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'sizes'::regclass AND attnum > 0 ORDER BY attnum",
+                "SELECT datetime_precision, character_maximum_length, numeric_precision, collation_name FROM information_schema.columns WHERE table_name = 'sizes' ORDER BY ordinal_position",
+                "SELECT datcollate, datctype, datlocprovider FROM pg_database WHERE datname = current_database()",
+                "SELECT pg_typeof(id) FROM leads",
+                "SELECT power(b, e) FROM unnest('{10, 7.2, -0.003, 123456789.123456789123, 0.9999, 10000, 0}'::numeric[]) b, unnest('{-20, 5, 0, 1.000, 31}'::numeric[]) e WHERE b <> 0 OR e > 0 ORDER BY b, e"
+            })
     void theAnswerIsThatOfTheSource(String query) {
-        assertThat(psql(live(), query).succeeded().out()).isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
+        assertThat(psql(live(), query).succeeded().out())
+                .isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT pg_typeof(pieces) FROM leads", "SELECT pg_typeof(p) FROM (SELECT pieces AS p FROM leads) s", "SELECT pg_typeof(l) FROM leads l"})
+    @ValueSource(
+            strings = {
+                "SELECT pg_typeof(pieces) FROM leads",
+                "SELECT pg_typeof(p) FROM (SELECT pieces AS p FROM leads) s",
+                "SELECT pg_typeof(l) FROM leads l"
+            })
     void aTypeWithoutANameHereIsNotCalledAnother(String query) {
         assertThat(psql(live(), query).err()).contains("0A000");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "PREPARE p AS TABLE patients",
-        "PREPARE p AS TABLE diagnosed",
-        "PREPARE p AS TABLE invoked",
-        "PREPARE p AS TABLE \"patients$changes\"",
-        "WITH unused AS (TABLE patients) SELECT enum_range(NULL::finding)",
-        "SELECT missing FROM patients",
-        "SELECT diagnosis + 1 FROM diagnosed",
-        "SELECT FROM patients WHERE diagnosis = 'cold'",
-        "SELECT missing FROM invoked",
-        "BEGIN; LOCK patients IN ACCESS SHARE MODE"
-    })
+    @ValueSource(
+            strings = {
+                "PREPARE p AS TABLE patients",
+                "PREPARE p AS TABLE diagnosed",
+                "PREPARE p AS TABLE invoked",
+                "PREPARE p AS TABLE \"patients$changes\"",
+                "WITH unused AS (TABLE patients) SELECT enum_range(NULL::finding)",
+                "SELECT missing FROM patients",
+                "SELECT diagnosis + 1 FROM diagnosed",
+                "SELECT FROM patients WHERE diagnosis = 'cold'",
+                "SELECT missing FROM invoked",
+                "BEGIN; LOCK patients IN ACCESS SHARE MODE"
+            })
     void nothingIsToldOfARelationWithoutAGrant(String statement) {
         assertThat(psql(ana, statement).err()).contains("42501");
     }
 
     @Test
     void aViewOpensOnlyTheTypesOfItsOwnColumns() {
-        assertThat(psql(ana, "SELECT count(*), enum_range(NULL::stage) FROM admitted").succeeded().out()).isEqualTo("0|{old,new}\n");
-        assertThat(psql(ana, "SELECT count(*), enum_range(NULL::finding) FROM admitted").err()).contains("0A000");
+        assertThat(psql(ana, "SELECT count(*), enum_range(NULL::stage) FROM admitted")
+                        .succeeded()
+                        .out())
+                .isEqualTo("0|{old,new}\n");
+        assertThat(psql(ana, "SELECT count(*), enum_range(NULL::finding) FROM admitted")
+                        .err())
+                .contains("0A000");
     }
 
     private static String live() {

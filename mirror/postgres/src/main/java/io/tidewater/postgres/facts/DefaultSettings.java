@@ -1,9 +1,5 @@
 package io.tidewater.postgres.facts;
 
-import io.tidewater.table.schema.SourceServer;
-
-import java.util.stream.Collectors;
-
 import com.google.common.base.Ascii;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.postgres.database.BareConnection;
@@ -11,6 +7,7 @@ import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.SourceUrl;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
+import io.tidewater.table.schema.SourceServer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -18,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,21 +93,23 @@ final class DefaultSettings implements Fact {
                 it -> roles.computeIfAbsent(it.role(), _ -> new TreeMap<>()).put(it.name(), it.value()));
         Map<String, String> database = roles.getOrDefault("", Map.of());
         roles.remove("");
-        defaults = new SessionDefaults(now.owner(), server, database, roles).toTopic().withTopic(SourceServer.TOPIC, server(link));
+        defaults = new SessionDefaults(now.owner(), server, database, roles)
+                .toTopic()
+                .withTopic(SourceServer.TOPIC, server(link));
         return defaults;
     }
 
     /** None of it changes while the server runs. */
-private static Attributes server(Link link) {
-    return Attributes.of(link.query("""
+    private static Attributes server(Link link) {
+        return Attributes.of(link.query("""
                     SELECT key, value FROM pg_database d, json_each_text(json_build_object(
                       'version', current_setting('server_version_num')::int / 10000, 'provider', datlocprovider, 'collate', datcollate,
                       'ctype', datctype, 'locale', coalesce(to_json(d) ->> 'datlocale', to_json(d) ->> 'daticulocale', '')))
                     WHERE datname = current_database()""", row -> Map.entry(row.getString(1), row.getString(2))).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-}
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
 
-/** For the settings that the database or the mirror's own role overrides, so that no connection of ours shows them. */
+    /** For the settings that the database or the mirror's own role overrides, so that no connection of ours shows them. */
     private static Map<String, String> guess(Link link, Version version) {
         Map<String, String> server = new TreeMap<>();
         NAMES.forEach(name -> server.put(name, Convention.UNKNOWN));

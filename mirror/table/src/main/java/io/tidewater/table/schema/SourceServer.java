@@ -8,7 +8,7 @@ package io.tidewater.table.schema;
  */
 public record SourceServer(int version, String provider, String collate, String ctype, String locale) {
     /** Within that of the {@link SessionDefaults}. */
-public static final String TOPIC = "server";
+    public static final String TOPIC = "server";
 
     /** With the built-in source's values for what is not known. */
     public static SourceServer of(Attributes database) {
