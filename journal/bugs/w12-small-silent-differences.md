@@ -7,10 +7,10 @@
 | `regclass` and its kin | They print an object's present name. | A rename or drop writes a notice with the types that it concerns, and columns that hold one, however nested, are refilled. Roles fire no trigger, so their names are in the description, where the audit sees a change. |
 | `event_triggers = off` | A rewrite to the same type changed nothing that a description held. | From PostgreSQL 17 a description has the transaction that wrote each column's definition. If that changed, together with the table's row and the column's default, and no trigger told of it, the column is refilled. |
 
-**Test.** One case for each in `MigrationTest`.
+**Test.** One case for each in `MigrationTest`, and each failed without its fix. Renaming a role has no test.
 
 **Still open.** Nothing in the log shows DDL under `event_triggers = off`, so old values are served until the audit describes the table, at ten tables a second. Other DDL on that table within that time hides the rewrite.
 
-**The outside check `small-silent-differences`** compares at once, so its third case is a race. Its `regclass` case wants the name as the client's `search_path` prints it, whereas the mirror always stores it with its schema. The project's test uses a schema outside the path.
+**The outside check `small-silent-differences`** was read, and not run. It compares at once, so its third case is a race. Its `regclass` case wants the name as the client's `search_path` prints it, whereas the mirror always stores it with its schema. The project's test uses a schema outside the path.
 
 **Cost.** A column of `regclass` or `regtype` is refilled at every rename or drop of any relation, and its table is copied again if it has no key. From PostgreSQL 17, the first `VACUUM FULL` or `CLUSTER` after a column was added with a default that has since been dropped refills that column.

@@ -143,7 +143,7 @@ class RecoveryTest extends OnEachVersion {
             writeUntil("another has begun", () -> begun.getAsLong() > failures);
             open.createStatement().execute("BEGIN; INSERT INTO t DEFAULT VALUES");
             for (int i = 0; i < 5; i++) {
-                writeUntil("one more burst is written", () -> true);
+                writeBurst();
             }
             open.createStatement().execute("COMMIT");
         }
@@ -170,10 +170,19 @@ class RecoveryTest extends OnEachVersion {
 
     private void writeUntil(String goal, BooleanSupplier reached) {
         Eventually.until(goal, () -> {
-            rig.sql(
-                    "DO $$ BEGIN FOR i IN 1..20 LOOP INSERT INTO t SELECT FROM generate_series(1, 200); COMMIT; END LOOP; END $$");
+            // A catch-up must be worth reading again from the slot's restart point. The stream asks twice a second.
+            rig.sql("SELECT pg_sleep(0.5)", """
+                    SELECT pg_logical_emit_message(false, 'filler', repeat('x', least((pg_current_wal_lsn() - restart_lsn) / 2, 32000000)::int))
+                    FROM pg_replication_slots WHERE slot_name = '%s'""".formatted(
+                            Database.of(rig.config()).name()));
+            writeBurst();
             return reached.getAsBoolean();
         });
+    }
+
+    private void writeBurst() {
+        rig.sql(
+                "DO $$ BEGIN FOR i IN 1..20 LOOP INSERT INTO t SELECT FROM generate_series(1, 200); COMMIT; END LOOP; END $$");
     }
 
     @Test
