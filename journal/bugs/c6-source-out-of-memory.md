@@ -6,6 +6,7 @@
 | Many large tables, or versions of one | Nothing bounded the catalog, which every node holds, or the versions that capture holds for open transactions. | `CatalogBudget` gives each a sixteenth of the heap, and refuses more with `53200`. Dropping needs no room in the catalog. |
 | Much DDL while the store is away | Definitions did not count toward a batch. | 2 MB of them end one. |
 | Updates of long keys | `KeyMoves` counted moves. | Open transactions share a thirty-second of the heap, and recent ones another. A statement that needs a forgotten move gets `40001`, as before. |
+| Many prepared `SELECT *` of a wide table | Each was weighed by its text. | Its columns count too. |
 | `SELECT *, *, …` | No limit. | `54011` past 1,664 outputs, as in PostgreSQL. |
 
 From reading, and without a test: the cache of plans now weighs a table's columns, and an upsert asks for the memory of the keys that it remembers.

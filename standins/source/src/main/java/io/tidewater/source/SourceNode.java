@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import java.time.Instant;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -290,6 +291,11 @@ public final class SourceNode implements Node {
                                     .withHint(
                                             "List all source nodes, with target_session_attrs=read-write or targetServerType=primary.")
                             : new PgException(SqlState.INSUFFICIENT_RESOURCES, "the source's disk is full"));
+        }
+
+        @Override
+        public Instant now() {
+            return context.environment().now();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.tidewater.source;
 
+import java.time.Instant;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.base.Environment;
@@ -126,6 +127,11 @@ final class SqlRehearsal implements CommitLog, Backend, SourceSession.Host {
     @Override
     public boolean isStandby() {
         return false;
+    }
+
+    @Override
+    public Instant now() {
+        return Instant.now();
     }
 
     @Override

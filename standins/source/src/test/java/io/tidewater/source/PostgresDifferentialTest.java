@@ -1,5 +1,7 @@
 package io.tidewater.source;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.ZoneOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -60,6 +62,31 @@ class PostgresDifferentialTest {
         }
         all.assertAll();
         Captured.assertEqualsSource(source);
+    }
+
+    /** The driver would send each statement on its own, were it not for the simple protocol. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELEC", "INSERT INTO late VALUS (2)"})
+    void nothingIsCommittedAheadOfASyntaxError(String mistake) throws SQLException {
+        assertSame("ROLLBACK; DROP TABLE IF EXISTS late; CREATE TABLE late (id int PRIMARY KEY)");
+        try (Sql simple = source.connect(source.nodes().getFirst().address(), "preferQueryMode=simple");
+                var statement = simple.connection().createStatement()) {
+            assertThatThrownBy(() -> statement.execute("INSERT INTO late VALUES (1); COMMIT; " + mistake))
+                    .isInstanceOf(SQLException.class);
+        }
+        assertThat(ours.number("SELECT count(*) FROM late")).isZero();
+    }
+
+    @Test
+    void nowIsWhenTheTransactionBegan() throws SQLException {
+        assertSame("ROLLBACK; CREATE TABLE stamped (id int PRIMARY KEY, at timestamptz)");
+        OffsetDateTime before = OffsetDateTime.now(ZoneOffset.UTC).minusNanos(1000);
+        ours.run("BEGIN");
+        OffsetDateTime after = OffsetDateTime.now(ZoneOffset.UTC);
+        ours.run("INSERT INTO stamped VALUES (1, now()); COMMIT");
+
+        assertThat(ours.run("SELECT id FROM stamped WHERE at BETWEEN ? AND ?", before, after))
+                .containsExactly("1");
     }
 
     @ParameterizedTest(name = "seed {0}")

@@ -33,6 +33,7 @@ class SmallHeapTest {
                 Sql sql = source.connect()) {
             sql.run("CREATE TABLE wide (id int PRIMARY KEY, %s)".formatted(joined(1000, "a%d int"::formatted, ",")));
             manyStars(sql);
+            manyPrepared(sql);
             manyAlters(sql);
             longKeyMoves(sql);
             manyLargeTables(sql);
@@ -46,6 +47,15 @@ class SmallHeapTest {
     private static void manyStars(Sql sql) {
         assertThat(sql.outcome("SELECT %s FROM wide".formatted(String.join(",", Collections.nCopies(20_000, "*")))))
                 .isEqualTo("!54011");
+    }
+
+    private static void manyPrepared(Sql sql) throws SQLException {
+        assertThat(IntStream.range(0, 5000)
+                        .mapToObj(number -> sql.outcome("PREPARE p%d AS SELECT * FROM wide".formatted(number)))
+                        .filter(outcome -> outcome.startsWith("!"))
+                        .findFirst())
+                .contains("!53200");
+        sql.run("DEALLOCATE ALL");
     }
 
     private static void manyAlters(Sql sql) throws SQLException {

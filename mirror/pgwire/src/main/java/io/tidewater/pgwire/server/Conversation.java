@@ -163,7 +163,9 @@ final class Conversation {
                         command instanceof SessionCommand.Prepare prepare ? prepare.statement() : span.sql());
             }
         } catch (PgException e) {
-            if (e.state() == SqlState.SYNTAX_ERROR) {
+            // What looks like a missing feature to a small grammar may be a syntax error to PostgreSQL.
+            boolean mayBeOne = e.state() == SqlState.FEATURE_NOT_SUPPORTED && !session.neverWrites();
+            if (e.state() == SqlState.SYNTAX_ERROR || mayBeOne) {
                 throw inMessage(e, span);
             }
         } finally {

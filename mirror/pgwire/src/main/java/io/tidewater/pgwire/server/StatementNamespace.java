@@ -11,6 +11,8 @@ import java.util.Objects;
 final class StatementNamespace {
     private static final int MAX_STATEMENTS = 20_000;
     private static final int MAX_PORTALS = 1000;
+    /** A short text can return every column of a wide table. */
+    private static final int BYTES_OF_A_FIELD = 150;
 
     private record Kept(Prepared statement, long bytes) {}
 
@@ -48,7 +50,9 @@ final class StatementNamespace {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         checkRoom(statements, MAX_STATEMENTS, "prepared statements");
-        long bytes = statement instanceof Prepared.Empty ? 0 : nextStatementBytes;
+        long bytes = statement instanceof Prepared.Empty
+                ? 0
+                : nextStatementBytes + (long) BYTES_OF_A_FIELD * statement.fields().size();
         if (!memory.tryKeep(bytes)) {
             if (!name.isEmpty()) {
                 throw noRoomToKeep("this prepared statement");

@@ -1,5 +1,7 @@
 package io.tidewater.source.exec;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
@@ -132,7 +134,7 @@ final class Binder {
                 yield Arithmetic.negate(bind(operand, hint, scope));
             }
             case Expression.Now _ ->
-                new Operand(DataType.of(PgType.TIMESTAMPTZ), run -> new Value.OfLong(run.transaction.startMicros()));
+                new Operand(DataType.of(PgType.TIMESTAMPTZ), run -> new Value.OfLong(ChronoUnit.MICROS.between(Instant.EPOCH, run.began)));
             case Expression.Default _, Expression.AllColumns _, Expression.CountAll _ ->
                 throw PgException.unsupported("mixing count(*) with other columns");
         };

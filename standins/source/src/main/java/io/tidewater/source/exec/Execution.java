@@ -1,5 +1,6 @@
 package io.tidewater.source.exec;
 
+import java.time.Instant;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.Values;
@@ -20,6 +21,9 @@ final class Execution {
     private static final @Nullable Value[] NO_ROW = {};
 
     final Transaction transaction;
+    /** When the client began the transaction, which may be long before it touched a table. */
+    final Instant began;
+
     final Values parameters;
     final Client client;
     final long maxRowBytes;
@@ -38,10 +42,11 @@ final class Execution {
     @Nullable
     Value[] excluded = NO_ROW;
 
-    Execution(Transaction transaction, Values parameters, Client client, long maxRowBytes) {
+    Execution(Transaction transaction, Instant began, Values parameters, Client client, long maxRowBytes) {
         this.client = client;
         this.maxRowBytes = maxRowBytes;
         this.transaction = transaction;
+        this.began = began;
         this.parameters = parameters;
         this.zone = client.settings().zone();
     }

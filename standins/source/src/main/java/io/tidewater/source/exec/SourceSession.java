@@ -1,5 +1,7 @@
 package io.tidewater.source.exec;
 
+import io.tidewater.source.sql.Parser;
+import java.time.Instant;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
@@ -42,12 +44,16 @@ public final class SourceSession implements Session {
 
         /** The largest row that the cluster's heaps can carry. */
         long maxRowBytes();
+
+        Instant now();
     }
 
     private final Client client;
     private final Host host;
     private final Plans plans;
     private final ValueReader values;
+    private Instant messageAt = Instant.EPOCH;
+    private Instant transactionAt = Instant.EPOCH;
     private boolean readOnly;
     private @Nullable Transaction transaction;
     /** What {@code tidewater_snapshot()} took, until the transaction ends. */
@@ -79,6 +85,23 @@ public final class SourceSession implements Session {
                         Digests.FIELDS,
                         _ -> new Digests(snapshot(), ranges, transaction()::checkRunning));
         });
+    }
+
+    @Override
+    public void checkSyntax(String sql) {
+        if (DriverQueries.prepare(sql, client, this).isEmpty()) {
+            var _ = Parser.parse(sql);
+        }
+    }
+
+    @Override
+    public void noteMessage() {
+        messageAt = host.now();
+    }
+
+    @Override
+    public void noteTransaction() {
+        transactionAt = messageAt;
     }
 
     private record Plain(List<PgType> parameterTypes, List<Field> fields, Function<Values, Result> body)
@@ -151,7 +174,7 @@ public final class SourceSession implements Session {
         if (writes && readOnly) {
             throw new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
-        return new Execution(transaction(), parameters, client, host.maxRowBytes());
+        return new Execution(transaction(), transactionAt, parameters, client, host.maxRowBytes());
     }
 
     private Transaction transaction() {

@@ -53,7 +53,6 @@ public final class Transaction {
     private final ValueReader values;
     private final Locker locker;
     private final Runnable checkCancelled;
-    private final long startMicros;
     private final WriteSet writes = new WriteSet();
     private final OwnCatalog catalog = new OwnCatalog();
     private final CatalogBudget.Share catalogShare;
@@ -91,11 +90,6 @@ public final class Transaction {
             checkRunning();
             checkLockTimeout.accept(waitedNanos);
         });
-        startMicros = transactionManager.nowMicros();
-    }
-
-    public long startMicros() {
-        return startMicros;
     }
 
     public TransactionManager transactionManager() {
