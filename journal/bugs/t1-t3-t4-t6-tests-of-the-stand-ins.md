@@ -8,3 +8,6 @@
 | `TransportTest`, `ReplicaTest`, `SuccessionTest`, and all that use `TestGroup.write` | They assumed that no election happens. | `write` gives a successor only the words that had no answer and that it lacks. A query may fail only if its leader was deposed. A handover is told from a time-out. |
 | The source's `RecoveryTest` | The lead moved, which ends sessions. | Groups of three have an election time-out of 2 s in tests, and the comparison with capture starts again if the lead moved under it. |
 
+**Runs.** On 32 cores at a load of 50 to 180, the mended tests of consensus and the source's passed 30 times in a row, as did the new `InterruptedSnapshotTest`, `FirstEntryTest` and `AdmissionTest`.
+`StoreContractTest`, `StoreRecoveryTest` and `ReplacedNodeTest` passed the last 29 of 30. In the first, at a load of 178, three stores that started side by side in a cold JVM each failed to serve within 60 s.
+That looks like starvation, but no log shows it. An earlier series, with Ratis's debug log on, found [a real fault](floor-raised-to-an-uncommitted-log.md), and twice waited in vain for three copies, which led to the change in `awaitCopies`.

@@ -52,7 +52,8 @@ final class StatementNamespace {
         checkRoom(statements, MAX_STATEMENTS, "prepared statements");
         long bytes = statement instanceof Prepared.Empty
                 ? 0
-                : nextStatementBytes + (long) BYTES_OF_A_FIELD * statement.fields().size();
+                : nextStatementBytes
+                        + (long) BYTES_OF_A_FIELD * statement.fields().size();
         if (!memory.tryKeep(bytes)) {
             if (!name.isEmpty()) {
                 throw noRoomToKeep("this prepared statement");

@@ -1,7 +1,5 @@
 package io.tidewater.source.exec;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
@@ -15,6 +13,8 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.PgTypes;
 import io.tidewater.table.schema.Value;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,9 @@ final class Binder {
                 yield Arithmetic.negate(bind(operand, hint, scope));
             }
             case Expression.Now _ ->
-                new Operand(DataType.of(PgType.TIMESTAMPTZ), run -> new Value.OfLong(ChronoUnit.MICROS.between(Instant.EPOCH, run.began)));
+                new Operand(
+                        DataType.of(PgType.TIMESTAMPTZ),
+                        run -> new Value.OfLong(ChronoUnit.MICROS.between(Instant.EPOCH, run.began)));
             case Expression.Default _, Expression.AllColumns _, Expression.CountAll _ ->
                 throw PgException.unsupported("mixing count(*) with other columns");
         };

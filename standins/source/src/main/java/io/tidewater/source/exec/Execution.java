@@ -1,6 +1,5 @@
 package io.tidewater.source.exec;
 
-import java.time.Instant;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.Values;
@@ -8,6 +7,7 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.source.txn.Transaction;
 import io.tidewater.table.schema.Value;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;

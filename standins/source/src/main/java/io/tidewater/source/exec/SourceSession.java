@@ -1,7 +1,5 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.source.sql.Parser;
-import java.time.Instant;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
@@ -16,11 +14,13 @@ import io.tidewater.pgwire.session.TransactionMode;
 import io.tidewater.source.replica.View;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.sql.Command;
+import io.tidewater.source.sql.Parser;
 import io.tidewater.source.sql.TableRange;
 import io.tidewater.source.storage.ValueReader;
 import io.tidewater.source.txn.Transaction;
 import io.tidewater.source.txn.TransactionManager;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
