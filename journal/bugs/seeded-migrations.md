@@ -7,7 +7,7 @@
 | 1 to 5 | [A label that was renamed beside a new column](label-renamed-beside-new-column.md). |
 | 100 to 119 | Seed 116: [a stream without an id](stream-without-an-id-loses-rows.md). |
 | 200 to 224 | Seed 223: the first, for a composite type. Seeds 206 and 207 had the symptoms of the second, and were not traced further. |
-| 300 to 313, after those fixes | Nothing, in ten minutes. |
+| 300 to 313 and 400 to 411, after those fixes | Nothing, in 17 minutes. |
 
 Half an hour without a finding has not been run.
 
