@@ -5,3 +5,5 @@
 **Fix.** The client throws `StoreException.PastTheEnd` for a 416 or a short reply, and `StoredRange`, through which named ranges are read, turns that into damage. So queries scan, and the run is built again. A data file that is cut short is called damaged too.
 
 **Tests.** `IndexingTest.aRunThatWasCutShortIsBuiltAgainWhenItsMergeIsDue` fails without that. The contract of every store now asks for `PastTheEnd`.
+
+The outside check `index-object-cut-short` holds.

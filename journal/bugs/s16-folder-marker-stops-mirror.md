@@ -5,3 +5,5 @@
 **Fix.** They all list through `Listing`, which passes over keys of another form and pages on past them.
 
 **Test.** `ChainTest.keysOfOtherProgramsArePassedOver`, with folders as S3's console and Hadoop write them, and a hidden file. It fails without the filter.
+
+The outside check `folder-marker-stops-mirror` holds.

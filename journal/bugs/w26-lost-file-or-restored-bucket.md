@@ -7,9 +7,10 @@
   and the restart after a restore finds an unbroken log. Two are checked because an entry that was in flight can land just after the restore.
 - `Inventory` lists one page of the bucket every 10 s and compares it with the state. A file counts as lost if the state named it before and after the listing, a read of it fails too,
   and an entry then proves that this committer is not fenced. The node reports it until it is back or no longer needed, and stores `lost/<table id>`, which outlasts restarts. Lost runs of indexes and keys are only removed.
+- Capture looks for those markers every 5 s, and copies their tables again (`LostRows`).
 - A round of apply that meets a lost file goes on to the batch that drops its table, if there is one.
 
-**Tests.** `ChainTest.nobodyWritesPastTheHoleThatARestoreLeaves` and `LostFilesTest`. All but the case against false alarms fail with those three parts switched off.
+**Tests.** `ChainTest.nobodyWritesPastTheHoleThatARestoreLeaves` and `LostFilesTest`. All but the case against false alarms fail with those parts switched off. `LostRowsTest` fails without capture's part. The outside checks `bucket-restored-under-running-nodes` and `lost-file-status-healthy` hold.
 
-**Costs.** Two small GETs side by side before each entry of either log, so one more round trip in capture's latency. Two listings every 10 s.
+**Costs.** Two small GETs side by side before each entry of either log, so one more round trip in capture's latency. Four listings every 10 s.
 A bucket of 100,000 objects is walked in 17 minutes. A file with wrong bytes of the right length is not found this way: reads of it fail, and the status does not say so. The built-in source has no new copy, so there the loss is only named.

@@ -2,6 +2,7 @@ package io.tidewater.postgres.audit;
 
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
@@ -63,6 +64,7 @@ public final class Auditor implements AutoCloseable {
     private final Mirror mirror;
     private final Duration interval;
     private final Links links;
+    private final LostRows lostRows;
     private final Recheck recheck;
     private final LongAdder comparedRows = new LongAdder();
     private final LongAdder repairs = new LongAdder();
@@ -93,6 +95,7 @@ public final class Auditor implements AutoCloseable {
         this.catalog = catalog;
         this.requests = requests;
         this.mirror = mirror;
+        this.lostRows = new LostRows(Environment.SYSTEM, mirror, catalog);
         this.interval = config.get(Settings.SOURCE_AUDIT_INTERVAL);
         this.links = new Links(Database.of(config));
         this.recheck = new Recheck(config, catalog, requests, mirror);
@@ -108,6 +111,7 @@ public final class Auditor implements AutoCloseable {
 
     /** Called at the end of each transaction, once every table has been described. What it changes commits with that. */
     public void beforeCommit(long endOfCommit) {
+        lostRows.beforeCommit();
         if (round == null && System.nanoTime() - dueNanos >= 0) {
             start(endOfCommit);
         } else if (round != null && round.isDone()) {

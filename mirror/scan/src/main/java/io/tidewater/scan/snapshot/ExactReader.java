@@ -19,6 +19,7 @@ import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.Span;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
@@ -38,6 +39,7 @@ public final class ExactReader {
 
     private final Environment environment;
     private final Chain metalog;
+    private final LostTables lostTables;
     private final Storage storage;
     private final DeleteVectors vectors;
     private final int readers;
@@ -48,6 +50,7 @@ public final class ExactReader {
         this.environment = environment;
         // They wait for the store far more than they compute.
         readers = Math.max(Runtime.getRuntime().availableProcessors(), (int) (cacheBytes / BYTES_PER_READER));
+        lostTables = new LostTables(environment, store);
         metalog = Metalog.chain(store, environment, mirror);
         storage = new Storage(store, environment, cacheBytes, cacheBytes, null);
         vectors = new DeleteVectors(environment, store, cacheBytes / DELETES_SHARE_OF_MEMORY);
@@ -99,6 +102,11 @@ public final class ExactReader {
         Watermark end = history.end(batch);
         var watermark = new Watermark(position, end.commitTimeMicros(), 0);
         return Optional.of(history.snapshot(new TableCaches(storage, vectors), batch, watermark, view.apply(schemas)));
+    }
+
+    /** It outlasts this reader. */
+    public LostTables lostTables() {
+        return lostTables;
     }
 
     /** Of all rows and columns of one of the snapshot's tables. */

@@ -1,0 +1,29 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Environment;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.state.LostTables;
+import io.tidewater.testkit.Eventually;
+import org.junit.jupiter.api.Test;
+
+class LostRowsTest extends OnEachVersion {
+    @Test
+    void onlyTheTableThatHasLostAFileIsCopiedAgain() {
+        rig.sql("CREATE TABLE lost AS SELECT 1 AS id", "CREATE TABLE sound AS SELECT 2 AS id");
+        rig.start();
+        Snapshot before = rig.settled();
+        int id = MirrorRig.table(before, "lost").id();
+
+        new LostTables(Environment.SYSTEM, rig.store).add(id, "tables/gone");
+
+        Eventually.until(
+                "the table is copied again",
+                () -> MirrorRig.table(rig.settled(), "lost").id() != id);
+        Snapshot after = rig.assertMirrored();
+        assertThat(Grants.firstId(MirrorRig.table(after, "lost"))).isEqualTo(id);
+        assertThat(MirrorRig.table(after, "sound")).isEqualTo(MirrorRig.table(before, "sound"));
+    }
+}
