@@ -6,12 +6,10 @@
 The index of rows sought each content from id zero, over the tombstones of all equal rows before it.
 
 **Fix.** `LookAhead` reads the spool that is being replayed, goes on past a relation's description, and takes up to 100,000 messages or 4 MB of keys: with keys in no order, a look reads most of the table anyway.
-A copy looks 10,000 changes ahead in those that it has held. `RowIndex` remembers the next id for the last 100,000 contents.
+A copy uses it too, and looks 10,000 changes ahead in those that it has held. `RowIndex` remembers the next id for the last 100,000 contents.
 
 **Tests.** In `BulkChangeTest`. Each failed without the fixes; the two for a copy were one test then. The outside checks `big-update-of-large-values-stalls` and `keyless-duplicates-quadratic` pass.
 
 **A failed try.** That memory was first keyed by Guava's `HashCode`, whose hash is its first four bytes: here the table's id. Distinct rows then took quadratic time. The outside check found it, and the test now has such rows.
-
-**Open.** Updates that come later during a resumed copy still look one by one, since `ChangeDecoder` does not hand the copy its look-ahead.
 
 **Costs.** About 15 MB of heap once that many rows without a key have been deleted. With more contents than that in turn, a delete still steps over its own content's tombstones.

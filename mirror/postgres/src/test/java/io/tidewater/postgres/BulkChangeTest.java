@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidewater.base.Gauges;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -37,7 +36,6 @@ class BulkChangeTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Each such update looks into the mirror by itself", failsWith = "looks into the mirror")
     void soDoTheLaterOnesOfATableThatIsBeingCopied() throws IOException {
         assertThat(lookupsAfterResumingACopy(1)).as("looks into the mirror").isLessThan(10);
     }

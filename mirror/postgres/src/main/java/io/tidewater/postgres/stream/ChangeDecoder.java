@@ -113,7 +113,7 @@ public final class ChangeDecoder {
 
             @Override
             public boolean accept(MirroredTable table, PartialUpdate update) {
-                return copier.change(table, startOfCommit, transaction, update);
+                return copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table));
             }
         };
     }
