@@ -11,3 +11,5 @@ with a catalog that asks for the grant before it tells anything. Types that only
 **Test.** `SourceDescriptionIT.nothingIsToldOfARelationWithoutAGrant` and `aViewOpensOnlyTheTypesOfItsOwnColumns`.
 
 **Cost.** A statement of a user other than the owner that fails in translation is translated once more. That a table exists still shows, as in PostgreSQL.
+
+**Runs.** 22 of the 25 cases of `SourceDescriptionIT` failed before this and the catalog were mended. The outside check `ungranted-table-described` holds.

@@ -10,3 +10,5 @@
 | A subquery that reads a grouped array, time or interval | It got `42803`, and is answered. |
 
 **Tests.** In `DifferentialTest`: `everyAbbreviationOfAZone…`, `everyOverloadOfAKnownFunction…` and `whatWasOnceWrongStaysMended`.
+
+**Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.

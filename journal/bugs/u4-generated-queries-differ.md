@@ -19,5 +19,6 @@ The journal did not keep the first three queries, so we wrote our own from its d
 |---|---|---|---|---|---|---|
 | 40,000 | en_US | 32,576 | 1,576 | 5,757 | 89 | 2: `date_trunc` takes `MSK` for the region with its summers. Mended. |
 | 50,000, relational ones only | C | 48,418 | 1,230 | 349 | 0 | 3: `XX000` from the first fix of [S9](s9-queries-without-end.md). Mended. |
+| 30,000, after both were mended | C | 24,574 | 1,087 | 4,256 | 83 | 0 |
 
 **Open.** That is far from the million that was wanted. The machine was shared, and gave about 150 queries a second.

@@ -10,3 +10,5 @@
 **Test.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`.
 
 **Cost.** A `LIMIT` without `ORDER BY` over a join that starts with a series or `VALUES` now waits for all rows of the join.
+
+**Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.

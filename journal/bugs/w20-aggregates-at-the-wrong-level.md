@@ -9,3 +9,5 @@ An aggregate now belongs to the innermost query whose columns it reads, also thr
 So `HAVING EXISTS (… = max(o.id))` and `(SELECT sum(o.total))` are answered, which were an error and a refusal.
 
 **Tests.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`, and `errorsHaveTheSameState` for the places that allow no such aggregate.
+
+**Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.

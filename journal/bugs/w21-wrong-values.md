@@ -15,3 +15,5 @@
 **Tests.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`; `cornersAreAnsweredAlikeOrRefused` for the back reference; `SourceDescriptionIT` for what needs en_US.
 
 **Cost.** A query whose grouping sets hold expressions has its select list analyzed twice.
+
+**Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.

@@ -18,3 +18,5 @@ takes time in proportion to its size, as in PostgreSQL. A statistic of floats ha
 The catalog shows a domain's column under its base type.
 
 **Not taken.** Collecting whole groups for statistics: it would turn queries that work into `53200`.
+
+**Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.

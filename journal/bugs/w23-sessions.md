@@ -15,3 +15,5 @@ This is the half in the protocol layer and the query node.
 **Test.** `SessionStepsTest`, which plays the same steps on PostgreSQL.
 
 **Cost.** A message of several statements is parsed twice.
+
+**Runs.** 28 of its 36 cases failed before. The outside check `sql-protocol` holds. `ReadsTest` now expects `0A000`, and no longer `55000`, for a move backward on a cursor that is not `NO SCROLL`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -225,6 +226,16 @@ class DifferentialTest {
 
         assertThat(forms.rows()).hasSizeGreaterThan(1000);
         assertThat(differences).isEmpty();
+    }
+
+    @Test
+    @KnownBug(
+            value = "A set beside a constant null keeps its rows, where PostgreSQL folds it to one",
+            failsWith = "but got [3]")
+    void aSetInAnOperatorWithNullMakesOneRow() throws SQLException {
+        var query = Probe.of("SELECT count(*) FROM (SELECT generate_series(1, 3) + NULL) s");
+
+        assertThat(compare("known", List.of(query), "UTC", 0).same()).isOne();
     }
 
     @Test
