@@ -9,7 +9,7 @@
 
 **Test.** One case for each in `MigrationTest`, and each failed without its fix. Renaming a role has no test.
 
-**Still open.** Nothing in the log shows DDL under `event_triggers = off`, so old values are served until the audit describes the table, at ten tables a second. Other DDL on that table within that time hides the rewrite.
+**Still open.** Nothing in the log shows DDL under `event_triggers = off`, so old values are served until the audit describes the table, at ten tables a second. Other DDL on that table within that time hides the rewrite. `aColumnThatIsRewrittenUnseen…` shows the window, as a known bug.
 
 **The outside check `small-silent-differences`** holds in three cases. The one with `event_triggers = off` fails, since it compares at once.
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -175,6 +176,23 @@ class MigrationTest extends OnEachVersion {
         Eventually.until("the values are new", () -> rig.contents().get("t").equals(List.of("1|100")));
         rig.sql("ALTER TABLE bag ADD m int");
         assertThat(MirrorRig.table(rig.assertMirrored(), "bag").id()).isEqualTo(bag);
+    }
+
+    @Test
+    @KnownBug(value = "Nothing in the log shows DDL that fires no event trigger", failsWith = "old values are served")
+    void aColumnThatIsRewrittenUnseenIsNotServedAfterThatCommit() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
+        rig.start();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unannounced("ALTER TABLE t ALTER c TYPE int USING c * 100");
+        long rewritten = rig.endOfLog();
+        rig.startCapture();
+        rig.caughtUp();
+
+        Snapshot then = rig.at(rewritten);
+        assertThat(MirrorRig.isReadable(then, MirrorRig.table(then, "t")))
+                .as("old values are served")
+                .isFalse();
     }
 
     @Test
