@@ -72,7 +72,7 @@ final class PeerChannels implements AutoCloseable {
         }
     }
 
-    private static SslContext clientContext(ClusterTls tls) {
+    static SslContext clientContext(ClusterTls tls) {
         try {
             return GrpcSslContexts.forClient()
                     .keyManager(tls.keyManager())

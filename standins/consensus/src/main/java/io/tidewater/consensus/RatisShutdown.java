@@ -1,50 +1,86 @@
 package io.tidewater.consensus;
 
 import io.tidewater.base.Environment;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Closes a Ratis server. That waits for the committed entries to be applied, and if one of them then fails, as on a full
- * disk, the applying thread spins and the wait never ends. Ratis has no public way to stop that thread.
- */
+/** Closes a Ratis server. Two of its waits may never end, and neither Ratis nor gRPC has a public way to end them. */
 final class RatisShutdown {
     private static final Logger LOG = LoggerFactory.getLogger(RatisShutdown.class);
     private static final Duration POLL = Duration.ofMillis(100);
 
+    private interface Remedy {
+        void apply() throws ReflectiveOperationException;
+    }
+
     private RatisShutdown() {}
 
+    /** This waits for the committed entries to be applied. If one of them then fails, as on a full disk, the applying thread spins. */
     static void close(RaftServer server, RaftServer.Division division) throws IOException {
+        close(server, () -> stopUpdaterIfFailed(division));
+    }
+
+    /**
+     * This waits for all connections to close. gRPC loses the order to close one that it is just accepting, and waits to say
+     * goodbye to a peer that has stopped reading.
+     */
+    static void close(GrpcServicesImpl services) throws IOException {
+        close(services, () -> cutConnections(services));
+    }
+
+    private static void close(Closeable target, Remedy remedy) throws IOException {
         var closed = new CompletableFuture<Void>();
         Thread.ofPlatform().daemon().name("raft-close").start(() -> {
-            while (!Environment.SYSTEM.await(closed, POLL)) {
-                stopUpdaterIfFailed(division);
+            try {
+                while (!Environment.SYSTEM.await(closed, POLL)) {
+                    remedy.apply();
+                }
+            } catch (ReflectiveOperationException e) {
+                LOG.warn("This release of Ratis may never finish closing", e);
             }
         });
         try {
-            server.close();
+            target.close();
         } finally {
             closed.complete(null);
         }
     }
 
-    private static void stopUpdaterIfFailed(RaftServer.Division division) {
-        try {
-            Object updater = call(call(division, "getState"), "getStateMachineUpdater");
-            Field state = updater.getClass().getDeclaredField("state");
-            state.setAccessible(true);
-            if (state.get(updater).toString().equals("EXCEPTION")) {
-                call(updater, "stop");
-            }
-        } catch (ReflectiveOperationException e) {
-            LOG.warn("This release of Ratis may never finish closing", e);
+    private static void stopUpdaterIfFailed(RaftServer.Division division) throws ReflectiveOperationException {
+        Object updater = call(call(division, "getState"), "getStateMachineUpdater");
+        if (field(updater, "state").toString().equals("EXCEPTION")) {
+            call(updater, "stop");
         }
+    }
+
+    private static void cutConnections(GrpcServicesImpl services) throws ReflectiveOperationException {
+        for (Object server : ((Map<?, ?>) field(services, "servers")).values()) {
+            Object lock = field(server, "lock");
+            synchronized (lock) {
+                for (Object transport : (Set<?>) field(server, "transports")) {
+                    var channel = (Channel) field(transport, "channel");
+                    // Channel.close would pass through gRPC's handler, and wait there too.
+                    channel.eventLoop().execute(() -> channel.unsafe().close(channel.voidPromise()));
+                }
+            }
+        }
+    }
+
+    private static Object field(Object target, String name) throws ReflectiveOperationException {
+        Field field = target.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(target);
     }
 
     private static Object call(Object target, String name) throws ReflectiveOperationException {

@@ -26,6 +26,7 @@ final class ListMachine implements StateMachine {
     volatile long hold = Long.MAX_VALUE;
     volatile boolean restoredSnapshot;
     volatile long ballastBytes;
+    volatile byte[] answer;
     volatile boolean failNextApply;
     volatile boolean hasRoom = true;
     volatile boolean cutOff;
@@ -82,7 +83,7 @@ final class ListMachine implements StateMachine {
     @Override
     public synchronized byte[] query(byte[] request) {
         beforeQuery.run();
-        return count();
+        return answer == null ? count() : answer;
     }
 
     private byte[] count() {
