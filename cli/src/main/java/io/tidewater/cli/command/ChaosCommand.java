@@ -115,6 +115,11 @@ public final class ChaosCommand implements Callable<Integer> {
                     + " PostgreSQL leaves them out of the log of updates.")
     int noteBytes = 60;
 
+    /**
+     * Checks maintained answers too, with nine forms of panel; how many more bugs that finds was not measured. Off
+     * because it makes DDL rare. Turn it on for some of the runs after a change to the query nodes. See
+     * journal/final-check.md.
+     */
     @Option(
             names = "--dashboards",
             description = "Adds recurring aggregates, joins, top-Ns and key lookups, and makes DDL rare, so that"

@@ -13,6 +13,10 @@ import picocli.CommandLine.Spec;
 
 /** Moves a command into namespaces of its own, where it may drop packets and mount disks. */
 final class IsolateOption {
+    /**
+     * Adds cuts, power losses and full or slow disks to the faults; how many more bugs that finds was not measured. Off
+     * because it needs root. Turn it on wherever you have root. See journal/chaos.md.
+     */
     @Option(
             names = "--isolate",
             description = "Runs in network and mount namespaces of its own, for network and disk faults. Needs root.")

@@ -28,6 +28,11 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The cluster's file, as `up` writes it.")
     Path file = Path.of("");
 
+    /**
+     * Brings back a group that has lost too many disks to prove that it holds every commit; there is no gain to
+     * measure. Off because it can lose acknowledged commits. Give it once, when the other disks are gone for good. See
+     * journal/old-and-empty-disks.md.
+     */
     @Option(names = "--accept-data-loss", description = "Lets this node take the lead although it may be behind.")
     boolean acceptDataLoss;
 

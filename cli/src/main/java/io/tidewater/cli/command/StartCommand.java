@@ -17,6 +17,7 @@ public final class StartCommand implements Runnable {
     @Parameters(paramLabel = "NODE")
     String name = "";
 
+    /** Passed on to {@link NodeCommand#acceptDataLoss}, which says why it is off and when to give it. */
     @Option(names = "--accept-data-loss", description = "Lets this node take the lead although it may be behind.")
     boolean acceptDataLoss;
 

@@ -24,6 +24,11 @@ public final class Settings {
             "source.follower_capture_rate",
             "5000",
             "Commits a second from which a follower of the built-in source captures in its leader's place.");
+    /**
+     * Spares a benchmark the loading of its history, estimated at nine hours and 500 GB for 20 billion rows. Off
+     * because these rows never pass through capture, so only a bucket that the benchmark filled has them. Turn it on
+     * only for that benchmark. See journal/lived-in-history.md.
+     */
     public static final Setting<String> SOURCE_BASE_ROWS = text(
             "source.base_rows",
             "",
@@ -48,6 +53,11 @@ public final class Settings {
             "source.allow_columns",
             "",
             "PostgreSQL: later columns to mirror although they are named like an excluded one, as a list such as `doors.pin`.");
+    /**
+     * {@code dense} stores a row in 27.9 bytes and not 47.1, and writes it in 0.83 µs and not 0.37. Off because the
+     * peak is short of processor time and not of disk. Turn it on when the rows would outgrow the disk. See
+     * journal/billion-rows.md.
+     */
     public static final Setting<String> SOURCE_STORAGE = choice(
             "source.storage",
             "How the built-in source stores rows. `dense` takes about 40% less disk than `fast`, and more processor time.",
@@ -115,6 +125,11 @@ public final class Settings {
             "Whether query nodes order reads among themselves: `on`, or `off`, with which each read waits for the store.",
             "on",
             "off");
+    /**
+     * {@code serve} keeps reads going during an upgrade from 0.2.0, until capture has described the source; the wait
+     * that it spares was not measured. Off because answers then ignore collations and row security. Turn it on for that
+     * upgrade only, if the database needs neither. See journal/bugs/reads-wait-after-upgrade-from-0.3.0.md.
+     */
     public static final Setting<String> QUERY_BEFORE_DESCRIPTION = choice(
             "query.before_description",
             "PostgreSQL: what reads do until capture has described the source: `wait`, or `serve`, which ignores its collations, defaults and row security as 0.2.0 did.",
@@ -165,6 +180,11 @@ public final class Settings {
             Units::bytes);
 
     // Encryption
+    /**
+     * With {@link #TLS_KEY}, lets clients verify the SQL and catalog ports by an authority that they already trust; its
+     * cost was not measured. Off because only the operator has such a certificate, and the cluster's own serve off
+     * loopback. Set it for clients that check the host's name through a balancer. See journal/switches.md.
+     */
     public static final Setting<String> TLS_CERTIFICATE = text(
             "tls.certificate",
             "",
@@ -193,6 +213,10 @@ public final class Settings {
                 }
                 return Units.bytes(text);
             });
+    /**
+     * This and the next three give tests the failures of a real S3 service; they gain no speed, and their cost was not
+     * measured. Off because they make requests fail. Turn them on only to test, as chaos does. See journal/chaos.md.
+     */
     public static final Setting<Double> STORE_INJECT_ERRORS =
             share("store.inject_errors", "Share of requests that the built-in store answers with 500 or 409.");
     public static final Setting<Double> STORE_INJECT_SLOWDOWNS =
@@ -203,6 +227,11 @@ public final class Settings {
             share("store.inject_late_arrivals", "Share of requests that get no reply and take effect up to 5 s later.");
 
     // Processes
+    /**
+     * {@code always} encrypts traffic between nodes on loopback too; its cost was not measured. Off because that
+     * traffic never leaves the machine, and clients would need the cluster's certificate. Turn it on if loopback ports
+     * are forwarded, or the machine is shared. See journal/switches.md.
+     */
     public static final Setting<String> TLS_CLUSTER = choice(
             "tls.cluster",
             "When all ports use TLS, with the cluster's own certificates: `auto`, once any node is off loopback, or `always`.",
@@ -221,6 +250,11 @@ public final class Settings {
             "The address of an outside S3 service. Empty means the store nodes, or Amazon S3 if there are none.");
     public static final Setting<String> STORE_REGION =
             text("store.region", "us-east-1", "The bucket's region. `up` takes it from the AWS settings or profile.");
+    /**
+     * With {@link #STORE_KMS_KEY}, satisfies a bucket whose policy demands a named encryption; its cost was not
+     * measured. Off because the bucket's own default then applies, and services without KMS refuse the header. Turn it
+     * on when the bucket refuses uploads without it. See journal/switches.md.
+     */
     public static final Setting<String> STORE_ENCRYPTION = choice(
             "store.encryption",
             "The server-side encryption that uploads to an outside bucket ask for: `AES256`, `aws:kms`, `aws:kms:dsse`, or the bucket's `default`.",

@@ -27,7 +27,17 @@ final class SessionReads {
     static final String POSITION = "tidewater.position";
 
     private static final String MIN_POSITION = "tidewater.min_position";
+    /**
+     * Gives an error in place of data older than a limit. Off because reads then fail whenever the mirror lags, and may
+     * wait for a proof that trails by about 2 s when idle. Set it where old data is worse than none. See
+     * journal/max-staleness.md.
+     */
     private static final String MAX_STALENESS = "tidewater.max_staleness";
+    /**
+     * Gives an answer where a node cannot prove its position; the availability that this gains was not measured. Off
+     * because that answer may be behind other sessions' earlier reads. Turn it on where old data is better than none.
+     * See journal/agreement.md.
+     */
     private static final String WHEN_CUT_OFF = "tidewater.read_when_cut_off";
 
     static final List<SettingDefinition> SETTINGS = List.of(
