@@ -1,5 +1,7 @@
 # A1: a table's owner ran code as the installing role
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** An owner wrote the name of an index on an expression into the comment of their table's guard. The event trigger then ran `REPLICA IDENTITY USING INDEX` as the definer, and
 PostgreSQL computed the expression before it refused the index.
 

@@ -1,5 +1,7 @@
 # A2: a reader of all data could forge notices
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A member of `pg_read_all_data` read the prefix and wrote a logical message with it. One dropped a table from the mirror, and one that did not parse stopped capture for good. An owner who knew the
 prefix could also work out the mark that makes the event triggers skip DDL.
 

@@ -1,5 +1,7 @@
 # A3: excluded values were published
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A renamed column appeared once its table's guard or comment was gone. | The comment was the only record. | Before `DROP TRIGGER`, `CREATE TRIGGER` and `COMMENT` the notes in question are saved, and what was lost is put back in the same statement. The schema keeps a second record. | `aRenamedColumnOutlastsItsGuard` |

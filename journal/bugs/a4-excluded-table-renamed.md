@@ -1,5 +1,7 @@
 # A4: an excluded table was published under another name
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `api_keys`, which was excluded, was renamed to `api_keys_old` and copied to the bucket. So was a detached partition of an excluded table, and an excluded table that was attached to a mirrored one.
 
 **Cause.** `obstacle` compared only the present name of the root.

@@ -1,5 +1,7 @@
 # A5: any role could end capture with one large logical message
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `pg_logical_emit_message` with 270 MB ended a capture of 256 MB at every start. The guard then stopped the application's writes.
 
 **Cause.** The driver allocates each message of a copy whole, before anyone can look at it.

@@ -1,5 +1,7 @@
 # A6: any role could lock capture out
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A role without rights took the advisory lock that is capture's lease. Capture took it for another node, and stood by for good.
 
 **Cause.** Advisory locks have no privileges, and `pg_locks` shows every key, so a secret key would not help.

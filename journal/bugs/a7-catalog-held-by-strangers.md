@@ -1,5 +1,7 @@
 # A7: silent connections or unread downloads stopped the Iceberg catalog
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** 32 connections that sent half a request, or that did not read a download, left no answer for anybody.
 
 **Cause.** Each held one of 32 threads, with no deadline.

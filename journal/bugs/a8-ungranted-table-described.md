@@ -1,5 +1,7 @@
 # A8: columns and labels of tables without a grant
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Describing `SELECT * FROM patients` listed its columns, and an unused `WITH` query opened the labels of its enums.
 
 **Cause.** Grants were checked when a statement ran, and only for the scans that were left in its plan. There were two more ways in: errors, such as that a column or label does not exist,

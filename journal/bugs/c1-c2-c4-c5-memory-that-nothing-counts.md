@@ -1,5 +1,7 @@
 # C1, C2, C4 and C5: statements end a query node
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A query node ran out of heap and ended under:
 
 | | |

@@ -1,5 +1,7 @@
 # C10: capture's native heap was corrupted once
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Once in about 45 first starts, capture ended with `malloc(): unsorted double linked list corrupted`, just after a copy of 1M rows on PostgreSQL 18.
 
 **The cause was not found, and nothing was changed for it.** It did not show again. Capture resumes from the metalog after such an end.

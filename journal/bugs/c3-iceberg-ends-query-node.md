@@ -1,5 +1,7 @@
 # C3: Iceberg clients ended the query node
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Eight PyIceberg scans, or one load of a table after `ADD COLUMN … DEFAULT now()`, ran a 1 GB heap out.
 
 **Cause.** The JDK's HTTP server keeps a buffer of twice the largest write for each connection, and files were written 8 MB at a time. Files that lack a default were rewritten in memory, 32 at once for each request.

@@ -1,5 +1,7 @@
 # C6: small requests ended the built-in source
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | request | cause | fix |
 |---|---|---|
 | Many `ADD COLUMN`s in one transaction | Each was logged with all the table's earlier layouts, and counted as 200 bytes. | Changes are logged without layouts, and count what they take. One statement adds one layout. |

@@ -1,5 +1,7 @@
 # C7: an index of long values ended apply, at every restart
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Three ordinary queries made the mirror build a covering index over rows of 40 kB. Each apply node that took over ran out of memory.
 
 **Cause.** A page took 1,024 entries at a time and ended by its compressed size, so it could decode to hundreds of megabytes. The sort read all its spilled runs at once, and nothing looked at a row group's size before decoding it.

@@ -1,5 +1,7 @@
 # C8: a row past half of capture's heap ended it at every start
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** One row of 270 MB ended a capture of 256 MB, even with its large column excluded.
 
 **Cause.** As in [A5](a5-large-message-ends-capture.md). Rows past an eighth of the heap were already replaced by a stub, but only after they had been received.

@@ -1,5 +1,7 @@
 # Capture misread the descriptions that 0.3.0 wrote
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** The independent check upgraded running clusters of 0.3.0. With a partitioned table, the new capture failed at every start, on an unknown field. And an enum label that was renamed between the old capture's stop and the new one's start stayed old for good.
 
 **Cause.** The work that followed 0.3.0 renamed a partition's `column` to a list, with no migration. It also mends a renamed label in the columns that a description names, and the triggers of 0.3.0 name none.

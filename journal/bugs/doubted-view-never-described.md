@@ -1,5 +1,7 @@
 # DDL that changed nothing left views unreadable until capture restarted
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** After `ALTER TYPE mood ADD VALUE IF NOT EXISTS 'renamed'`, the views that name the type kept giving `55000`. No release had it.
 
 **Cause.** The trigger took their definitions away, and capture printed a view again only when its fingerprint changed.

@@ -1,5 +1,7 @@
 # Two of three members could not elect a leader
 
+**Found by** the project's own tests.
+
 **How it showed.** `InterruptedSnapshotTest` found no leader for 60 s, once, on an overloaded machine. Two members refused each other's votes while the third was cut off.
 
 **Cause.** A member that has had no leader for 2 s learns its floor again, in case the only log that reached the floor was lost. If all members answered, it took the longest log, with a deposed leader's uncommitted entries.

@@ -1,5 +1,7 @@
 # A label that was renamed beside a new column of its type stayed old
 
+**Found by** the project's own tests.
+
 **How it showed.** The manual admitted it, and `SeededMigrationsTest` ended in a repair by the audit. Its seed 223 then showed the same for `DROP ATTRIBUTE`.
 
 **Cause.** The two statements take no common lock. Each transaction describes tables in a deferred trigger, where it cannot see the other's work if that commits later. A table that a third transaction had locked was left to capture too, and served with the old label meanwhile.

@@ -1,5 +1,7 @@
 # A connection that the network lost held a catch-up for two hours
 
+**Found by** a model that was mending the code nearby.
+
 **How it showed.** By reading. A lane may rightly be silent for as long as PostgreSQL decodes its stretch, so it has no time limit, and neither has a copy's connection.
 
 **Cause.** They relied on the system's keepalive, which by default begins after two hours.

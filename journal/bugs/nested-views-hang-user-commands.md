@@ -1,5 +1,7 @@
 # Views that nobody read kept the owner from revoking a grant
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** With 24 views that each join the one before with itself, `user revoke` gave no answer in 100 s. No release had it.
 
 **Cause.** The command read `tidewater.views`, which translates every view for its `problem`. Only the analysis' 500,000 steps bounded each of those.

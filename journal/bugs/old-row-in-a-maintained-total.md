@@ -1,5 +1,7 @@
 # A maintained total kept a row's old version
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** In a recorded run under faults (the built-in recorder, seed 2807), `count(*)` on one node's `applied` gave 88 rows for 87, at three positions in a row. Scans at those positions were right.
 
 **Cause.** To subtract a changed row, a shape looks its key up in the recent files and then in the others. What counts as recent is shared by all reads of the table, and `live` and `applied` stand on different versions.

@@ -1,5 +1,7 @@
 # One open transaction kept every view from being described
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** Beside an open `CREATE VIEW`, another view stayed readable after its owner had lost the privilege, and `status` was healthy. No release had it.
 
 **Cause.** One lock ordered capture's notices after those of the triggers, for all views. At first it was an advisory lock, which [any role could hold](a1-owner-code-as-superuser.md).

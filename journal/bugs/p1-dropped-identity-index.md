@@ -1,5 +1,7 @@
 # P1: updates failed after the identity's index was dropped
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After `DROP INDEX` of a table's replica identity, every update and delete of it got `55000`.
 
 **Cause.** `touched_by_drop` ignored indexes, so the table stayed published without an identity.

@@ -1,5 +1,7 @@
 # P10: Iceberg gave HTTP 500 for the feed of a table with a `_position` column
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **Cause.** The feed's schema had two fields of one name.
 
 **Fix.** In a feed, the table's column gets a trailing underscore, so the feed's four columns always have their documented names. The table itself is unchanged.

@@ -1,5 +1,7 @@
 # P11: an index made by command vanished with a new copy
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After `index create` and a migration that copied the table again, `tidewater.indexes` was empty.
 
 **Cause.** Indexes belong to a table's id, which each copy changes. A column that gets an unrelated type changes its id too, and took its index along.

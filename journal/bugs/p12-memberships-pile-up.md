@@ -1,5 +1,7 @@
 # Memberships piled up under "Healthy"
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** With one peer port firewalled, that node joined and was removed every 8 s, which wrote 33,000 objects a day and made its peer's reads wait each time (the outside check `memberships-pile-up`).
 
 **Cause.** The pause before joining again stopped growing at 8 s, and nothing reported it.

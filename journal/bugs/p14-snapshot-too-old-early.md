@@ -1,5 +1,7 @@
 # `72000` before the retention had passed
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A block that had lasted 27 s of a 30 s retention got `72000`, on a node that had been paused just before it began (the outside check `snapshot-too-old-early`).
 
 **Cause.** A read may begin on a version that was replaced up to half a retention ago, but files were deleted one retention after that replacement. The committer also counted a pause between dating an entry and sending it as time that readers had had.

@@ -1,5 +1,7 @@
 # P2: `REPLICA IDENTITY FULL` broke other replication
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A subscription into the database stopped for good. Updates failed beside another publication's column list that came after `up`, and on 18 beside a generated column that it leaves out.
 
 **Cause.** The mirror replaced an identity that others relied on, and looked only for column lists, and only before the first `up`.

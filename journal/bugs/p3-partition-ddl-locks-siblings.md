@@ -1,5 +1,7 @@
 # P3: DDL on a partition waited for its siblings
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `ALTER TABLE` on one partition waited for another that was being rewritten, and blocked inserts meanwhile. Two such statements deadlocked.
 
 **Cause.** `pg_partition_tree` locks every partition. `parts` called it, and under `REPEATABLE READ` so did `changed_since_snapshot`.

@@ -1,5 +1,7 @@
 # P4: a backup did not restore once `SUPERUSER` was taken back
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `pg_restore` failed at `ALTER EVENT TRIGGER … OWNER TO`.
 
 **Cause.** The event triggers belonged to the mirror's role, and PostgreSQL gives them only to a superuser.

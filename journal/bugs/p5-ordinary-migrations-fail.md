@@ -1,5 +1,7 @@
 # P5: ordinary migrations failed
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | migration | cause | fix |
 |---|---|---|
 | Creating a table's triggers again from their definitions | Only the mirror's role could use the guard's function. | Everyone can. It reads nothing of its table. Of several guards, the newest of the right form is kept. |

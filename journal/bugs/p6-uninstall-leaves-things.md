@@ -1,5 +1,7 @@
 # P6: `uninstall` did not undo everything
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | Two first `up`s in one folder installed two mirrors, and the folder knew one. | The later file replaced the earlier. | The first file is linked into place, which only one can do. The other `up` goes on with that cluster. | `FirstUpTest` |

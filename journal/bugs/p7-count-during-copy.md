@@ -1,5 +1,7 @@
 # P7: totals of a table under copy get an internal error
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `count(*)`, `sum`, `min` and `max` of a table that was being copied got `XX000`, where other reads got `55000`.
 
 **Cause.** `SpreadTotals` planned its scan outside the code that gives a failed read its SQLSTATE.

@@ -1,5 +1,7 @@
 # P8: valid SQL blamed on the user
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | form | fix |
 |---|---|
 | `AT TIME ZONE 'SGT'` | All abbreviations of PostgreSQL's default set. `MSK` has rules of its own, since Moscow's summers are not part of it. |

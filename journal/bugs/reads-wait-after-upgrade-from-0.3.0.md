@@ -1,5 +1,7 @@
 # An upgraded query node refused every read of a mirror that 0.3.0 had described
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** In a rolling upgrade, each read waited 30 s and got `55000` until capture, and for `applied` apply, had followed.
 
 **Cause.** Reads waited for `description.whole`. Release 0.3.0 stored collations, defaults and row security, but no such mark.

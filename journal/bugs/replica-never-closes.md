@@ -1,5 +1,7 @@
 # A replica could wait for ever to close
 
+**Found by** the project's own tests.
+
 **How it showed.** `RecoveryTest.aMemberIsReplacedAtAnotherAddress` once hung for five minutes in `Replica.close`, where Ratis waits for its gRPC server to end after `shutdownNow`.
 A replica that restarts after a failure closes the same way, so a node could have stayed out of its group.
 

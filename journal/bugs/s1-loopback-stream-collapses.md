@@ -1,5 +1,7 @@
 # S1: the stream from a local PostgreSQL fell to 150 kB/s
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** With rows of about 1 kB, live views fell minutes behind and stayed there.
 
 **Cause.** On loopback the stream's socket had a receive buffer of 32 kB, to make the kernel gather rows. Linux could settle on a window just under the sender's segment, and then sent one window for each probe.

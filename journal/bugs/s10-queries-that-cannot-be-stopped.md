@@ -1,5 +1,7 @@
 # S10: queries that nothing stops
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A time-out, a cancel or a closed connection did not end a `LIKE` with several `%`, one long call of a function, a translation, DuckDB's planning,
 or the last steps of a maintained answer. A shape's build went on after its table was dropped.
 

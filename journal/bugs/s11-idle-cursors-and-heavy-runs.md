@@ -1,5 +1,7 @@
 # S11: queries wait behind idle cursors, or behind heavy runs of their statement
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** One user's open cursors made another's heavy query fail with `53200` for as long as they stayed open. And heavy runs of a statement kept a quick run of it waiting.
 
 **Causes.** A result that is read in part keeps its hash tables in the heavy lane, and nothing took them back.

@@ -1,5 +1,7 @@
 # Reads waited for a dead member
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Of two query nodes, one was killed and then the other. The first started again, and answered `57P03` until an operator acted (the outside check `restarted-node-refuses-alone`).
 Two nodes that could not reach each other had the same effect on one of them.
 

@@ -1,5 +1,7 @@
 # A member that returned with other settings refused all reads
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After a crash, the only query node started with `query.agreement = off`, or on another port, and answered `57P03` for good (the outside checks `agreement-off-after-crash` and `member-on-new-port-refuses`).
 
 **Cause.** A node that wants no seat proposed nothing, even with proof that the member was dead. And each of a process's claims included its port.

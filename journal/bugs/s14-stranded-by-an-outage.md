@@ -1,5 +1,7 @@
 # An outage of the store stranded a member
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `AgreementIT.readsGoOnWithoutTheStore` failed one run in four (T5), and the outside check `store-outage-strands-a-member` every time. A node that was one entry behind its peer when the store went away failed all reads until it returned.
 
 **Cause.** A node took no entries from peers once the store had been silent for 5 s, and the thread that would have taken them spent those 5 s waiting for the store.

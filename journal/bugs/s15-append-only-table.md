@@ -1,5 +1,7 @@
 # S15: a table without `UPDATE` stopped capture
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** With a role that is no superuser, preparing a table whose owner had given up `UPDATE`, `DELETE` and `TRUNCATE` failed with `42501`, again and again.
 
 **Cause.** `LOCK TABLE` and `CREATE TRIGGER` need privileges even of an owner. So does the lock on a table that is let go after its owner gave up `SELECT`.

@@ -1,5 +1,7 @@
 # S16: an empty "folder" object stopped capture and apply
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **Cause.** Listings of floors, pins, slots and users parsed every key under their prefix as a number. `up` also took `metalog/` for a mirror.
 
 **Fix.** They all list through `Listing`, which passes over keys of another form and pages on past them.

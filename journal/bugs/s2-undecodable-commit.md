@@ -1,5 +1,7 @@
 # S2: a commit that PostgreSQL cannot decode stopped capture for good
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After a migration that rolled DDL back to a savepoint, or a row past 1 GB, capture read the same log for ever.
 
 **Cause.** Only two errors counted as lost log.

@@ -1,5 +1,7 @@
 # S3: the application's writes could not be freed
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** With the bucket away, `up --set source.guard=off` and a higher `source.max_backlog` did nothing. And the guard of a mirror whose folder was lost refused writes while the new mirror said "Healthy".
 
 **Cause.** Only a resume recorded the settings in the database, and it reads the metalog first. Nothing looked at other mirrors' slots.

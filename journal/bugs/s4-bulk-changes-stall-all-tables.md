@@ -1,5 +1,7 @@
 # S4: one statement held up all tables for minutes
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After an update of 100,000 rows with large values, or a delete of 100,000 equal rows without a key, later commits waited for minutes.
 
 **Cause.** The look-ahead saw only the queue. A streamed transaction waits in a spool, so each of its rows got a look into the mirror to itself, and so did each row of a table under copy.

@@ -1,5 +1,7 @@
 # S5: one stuck upload held apply still, under "Healthy"
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A store node was paused, or a proxy stopped reading, during a large PUT. Apply waited for good, its heartbeats kept the standby out, and `status` was healthy.
 
 **Cause.** A socket's timeout bounds reads, and not a blocked write or a whole call. Nothing looked at whether the committer's work advanced.

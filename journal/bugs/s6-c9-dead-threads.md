@@ -1,5 +1,7 @@
 # S6 and C9: a node went on without a thread, or failed with exit code 0
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** At the limit on tasks, `Thread.start` ended the thread that accepts SQL connections. The port stayed bound, and `/health` answered 200. At the limit on open files the main thread ended, and the node exited with 0.
 
 **Causes.** The process's handler only logged. In source and store nodes Ratis replaced even that one. A scheduled task kept its failure in a future that nobody read. The shutdown hook always halted with 0.

@@ -1,5 +1,7 @@
 # S6, in capture: an `Error` in a task was swallowed
 
+**Found by** the model that mended capture, by reading.
+
 **How it showed.** By reading. A thread that dies now ends its process, but several of capture's did not die.
 
 **Cause.** The stream's receiver turned an `Error` into an exception. `Capture` logged one that came out of a future, and resumed. Three tasks kept theirs in a future that nobody read:

@@ -1,5 +1,7 @@
 # S7, in capture: a node that could not work kept the lease
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A second capture node never took over from one that had lost the store, or that froze while it resumed.
 
 **Cause.** The lease was renewed for as long as its thread lived. And it ended by `idle_session_timeout`, which does not count inside a transaction.

@@ -1,5 +1,7 @@
 # S7, in the built-in source: a leader that alone lost the store kept the lead
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** The leader reached its followers and not the store. `live` stood still, and at the bound writes were refused.
 
 **Cause.** Only a full or slow disk made a leader hand over.

@@ -1,5 +1,7 @@
 # S8: a member stayed out of its group for good
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **A lone node that started on a full disk.** Its first election could not store the term. Ratis logged that and ended the election's thread, and the member stayed a candidate.
 `RatisThreads` now fails the run of a candidate that has no election thread at 100 looks in a row, about 2 s, so the replica starts again until there is room.
 A first try timed those 2 s, and restarted a member in a recorded run on a busy machine, probably because its start had taken that long.

@@ -1,5 +1,7 @@
 # S9: outer joins, chains of unions and recursions that did not end
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | form | cause | fix |
 |---|---|---|
 | `a LEFT JOIN b ON a.id = b.id AND a.state = 'paid'` | DuckDB hashes an outer join only if every condition compares the two sides. | `OuterJoin`: a test of one side that cannot fail makes that side's key null. Any other is tested after the join, and windows then pad the rows that have no pair left. |

@@ -1,5 +1,7 @@
 # `SharingTest`'s query that must spill sometimes fitted in memory
 
+**Found by** the project's own tests.
+
 **How it showed.** `aQueryLargerThanMemorySpills…` failed once on a busy machine: without a disk, its query of 5M distinct pairs was answered and not refused.
 
 **Cause.** By reckoning, 5M pairs with their hashes take 120 MB before the hash table, and the lane has 150 MB. So it depends on how the threads share the work. That was not measured.

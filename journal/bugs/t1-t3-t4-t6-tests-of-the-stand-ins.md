@@ -1,5 +1,7 @@
 # T1, T3, T4 and T6: tests of the store, source and consensus that failed now and then
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | test | cause | change |
 |---|---|---|
 | `AppendOrderTest.aSnapshotLeavesNoEntry…` | The state machine loads a snapshot while the old log is still being dropped, and the test looked in between. A kill there was [W7](w7-log-misses-its-snapshot.md). Its partition also let snapshots through. | It waits for the entries to be gone, and `Partitions` cuts snapshots too. |

@@ -1,5 +1,7 @@
 # Tests waited for a copy that had already ended
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `FeedTest` looped for 30 minutes on a busy machine, past its time limit.
 
 **Cause.** The tests slowed a copy by `source.copy_rate`, and waited for its count of rows. That count is zero once the copy has ended, and one loop had no bound.

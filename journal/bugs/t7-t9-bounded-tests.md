@@ -1,5 +1,7 @@
 # Tests without a bound, and a wait that waited for nothing
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** One test looped for 30 minutes past its `@Timeout` (T7). `MemoryIT` got `42P01` for a table that it had just created (T9).
 
 **Cause.** JUnit's limit only interrupts, and most tests had none. `TestCluster.mirrorAfter` set `min_position` without a time-out, and read nothing, so closing it at once waited for nothing.

@@ -1,5 +1,7 @@
 # Cluster tests that leaned on a second or two
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Only by reading. `status` gives each node 2 s, and shows no gauges for one that misses them.
 
 **Fix.** Tests that read gauges wait for a report from every node (`TestCluster.reports`), and `MirrorIT` waits for the command itself to find the cluster healthy. Their assertions are unchanged.

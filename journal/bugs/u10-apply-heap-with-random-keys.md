@@ -1,5 +1,7 @@
 # U10: apply ran out of a 192 MB heap at 2.4M rows with random `uuid` keys (not reproduced)
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 Four runs beside PostgreSQL 18, each to 4M rows with random `uuid` keys and scattered updates, on a busy machine. Apply survived all and caught up.
 
 | heap | load |

@@ -1,5 +1,7 @@
 # U2: all tables wait while capture reads many rows from the mirror
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **Shown.** One run each, with 50M rows of one integer and no key, PostgreSQL 18, the built-in store without delay and a capture heap of 1 GB. It had 8 cores of a machine at a load of over 150.
 
 | statement | until `live` had the next commit |

@@ -1,5 +1,7 @@
 # U4: errors that differed, and a generator that ran only under C
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** The last runs of [generated queries](../generated-queries.md) left four kinds of error open. The six before them had been mended, and are in `corpus/errors.sql` and `corpus/rewrites.sql`.
 
 | case | cause and fix |

@@ -1,5 +1,7 @@
 # U5: no test had a failing aggregate under LIMIT
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 The random panels of `MaintainedDifferentialTest` draw no `LIMIT` over an aggregate that can fail, since PostgreSQL's outcome there depends on its plan.
 
 `FailingTotalsTest` now has that pair, by scans and from shapes. It puts a division by zero into each of five groups in turn, and demands what every plan gives:

@@ -1,5 +1,7 @@
 # U5: `IndexingTest` was loosened from 8 runs to 12
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **What was found.** The reason given for 12 was three runs in each of four tiers. That is not what happens: as their rows are deleted, runs sink through seven tiers,
 and large runs are merged by sixteens. The test's workload is deterministic and reaches 12, so 8 cannot come back, and 12 alone says little about merging.
 

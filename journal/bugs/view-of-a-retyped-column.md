@@ -1,5 +1,7 @@
 # A view of a column whose type was changed could never be read
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** After `ALTER TABLE r ALTER n TYPE int`, a new view of `n` got `0A000` for good, and one of the whole row `55000`. No release had it.
 
 **Cause.** Such a column's id is its number plus 65,536, and `MirroredViews` took the id for the number.

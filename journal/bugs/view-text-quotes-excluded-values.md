@@ -1,5 +1,7 @@
 # A view's text could carry values of an excluded column
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** `CREATE VIEW by_ssn AS SELECT id FROM people WHERE ssn = '…'` could not be read, but its text was in the bucket and in `pg_views`. No release had it.
 
 **Cause.** Every mirrored view was stored with its text.

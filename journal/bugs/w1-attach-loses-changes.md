@@ -1,5 +1,7 @@
 # A table that lost its key and became a partition lost its changes
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After the usual migration to a partitioned table, in one transaction, the old table's later changes never arrived, under "Healthy".
 
 **Cause.** A description without a key was put off, in case the key came back, and was applied after the attach. That made the old table the partition's owner again, and dropping it removed the only entry. Row events without an owner were then dropped in silence.

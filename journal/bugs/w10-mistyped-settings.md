@@ -1,5 +1,7 @@
 # W10: a slip in a setting cost the slot, or a table's feed
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** With a mistyped `store.url`, `up` dropped the slot that held unread commits, began a second mirror and exited 0. With a mistyped `source.tables`
 the table left the mirror with its feed. `user add` wrote into the prefix of another mirror.
 

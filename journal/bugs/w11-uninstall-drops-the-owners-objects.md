@@ -1,5 +1,7 @@
 # W11: `uninstall` dropped the application's objects
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A view and a column default that called `current_position()` were gone after `postgres uninstall`, without a word.
 
 **Cause.** `DROP SCHEMA … CASCADE`.

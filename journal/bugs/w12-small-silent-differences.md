@@ -1,5 +1,7 @@
 # Four rare kinds of DDL left old values
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | kind | cause | fix |
 |---|---|---|
 | A cast to a domain over a shorter `varchar` | The check looked only for spaces, and an explicit cast cuts anything. | Any stored value with more bytes than the new length has the column refilled. |

@@ -1,5 +1,7 @@
 # W13: Spark found no row for `uuid_column = '…'`
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **Cause.** Parquet footers held the bounds of UUIDs in unsigned order. Iceberg's Java reader compares them as signed, and skipped row groups that matched.
 
 **Fix.** New footers have no bounds for UUIDs. The mirror's own reads use the file's index, and lose nothing. Older files are served with those bounds removed (`Redaction`), and so are never signed for a read straight from the bucket.

@@ -1,5 +1,7 @@
 # `live` behind `applied`
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After a query node was paused, a client read `applied` and then `live`, and rows that it had seen were gone (the outside check `live-behind-applied`).
 
 **Cause.** Each database followed its own log, and the members recorded each log's slot apart. Nothing tied a version to the batch that it stands on.

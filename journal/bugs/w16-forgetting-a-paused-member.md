@@ -1,5 +1,7 @@
 # `forget-query-nodes` forgot a paused member
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** The command succeeded while the only member was paused. Once resumed, that member served an older position than its peer had (the outside check `forget-accepts-paused-member`).
 
 **Cause.** `PeerLinks.isRunning` took a call that timed out for a dead process.

@@ -1,5 +1,7 @@
 # W17: a join on a constant and an array loses rows
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `a.lane = b.lane AND a.stops = b.stops` lost a row for each null array, if `lane` was a constant on one side.
 
 **Cause.** DuckDB 1.5.6's hash join, when an array follows a constant key and some key is null.

@@ -1,5 +1,7 @@
 # W18: a series in FROM loses its order
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** The first gap in a series was some other gap, and `json_agg` put a chart's points out of order.
 
 **Cause.** A series of integers streams from the engine's own function, and that path did not record a `Sequence`, as `unnest` does. Any join or correlated subquery then mixed the rows.

@@ -1,5 +1,7 @@
 # W19: regclass and regtype ignore search_path
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Under `search_path = sales, public`, `pg_typeof` printed `sales.stage`, and `to_regtype('stage')` found nothing. The half about tables had been mended before.
 
 **Cause.** Four places took "no schema" to mean `public`: the directory of types, the name in a cast, `pg_type_is_visible` (which also ignored hiding), and stored `reg*` values, from which `public.` was cut.

@@ -1,5 +1,7 @@
 # DDL at an old snapshot orphaned a partition
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After `REPEATABLE READ` DDL beside an attach or a detach, a table's changes were ignored for good.
 
 **Cause.** For a while two tables listed one partition, and dropping either removed the entry, as in [the attach after a lost key](w1-attach-loses-changes.md). `changed_since_snapshot` also missed a detach, since it looked only at the partitions of the present.

@@ -1,5 +1,7 @@
 # W20: a dropped aggregate, and one of the outer query
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `SELECT (ROW(count(*), 2)).f2 FROM t` gave a row for each of `t`. So did `SELECT (SELECT max((SELECT … o.id))) FROM t o`.
 
 **Cause.** Whether a query aggregates was read from its translated expressions, from which any rewrite may drop a part. And every aggregate was given to the query that it was written in.

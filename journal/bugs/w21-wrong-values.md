@@ -1,5 +1,7 @@
 # W21: wrong values from grouping sets, OVERLAPS, greatest and rarer forms
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | form | cause | fix |
 |---|---|---|
 | Grouping sets | Keys were matched by their translations. `x IS NOT NULL` holds the translation of `x IS NULL`, and `code` and `code::text` have one key. | `GroupingKeys` gives each key that is no column a slot, and matches it as it is written. |

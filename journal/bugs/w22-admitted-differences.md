@@ -1,5 +1,7 @@
 # W22: differences that the manual admitted
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 | difference | cause | fix |
 |---|---|---|
 | Running totals of floats | DuckDB adds a frame in a tree. | `WindowFolds` collects each partition, goes through its frames in Java as PostgreSQL does, and joins the results back. In a correlated subquery, or with `EXCLUDE`, each frame is collected. |

@@ -1,5 +1,7 @@
 # W23, in the built-in source: defaults, constants, late syntax errors and `now()`
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **Widened defaults.** After `real DEFAULT 0.1` became double precision, new rows got 0.10000000149. PostgreSQL keeps the default as written and fits it to the column at each use, while old rows keep what the real held.
 A `varchar` default with trailing spaces beyond its length is alike. A table now keeps such a default as written (`Table.writtenDefaults`, `Defaults`), only where that can matter.
 For a real column that an earlier release made, `0.1` and `'0.1'` can no longer be told apart, so widening it gets `0A000` unless the default is exact, as 0 and 0.5 are.

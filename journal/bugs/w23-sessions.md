@@ -1,5 +1,7 @@
 # W23: sessions that went otherwise than in PostgreSQL
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 This is the half in the protocol layer and the query node.
 
 | what | cause | fix |

@@ -1,5 +1,7 @@
 # W24: a deleted row stays in a maintained total
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A row that held the least `bigint` was deleted. It stayed in a maintained count and sum, and another row's division by zero was no longer raised.
 
 **Cause.** A shape files each row for which an expression fails in a group of its own, and looks for it there when the row goes. So failing must be a property of the row.

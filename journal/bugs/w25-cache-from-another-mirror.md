@@ -1,5 +1,7 @@
 # W25: a query node answers from another mirror's rows
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A query node that started on a folder which had served another mirror gave that mirror's values, with no error.
 
 **Cause.** The disk cache knew a file by its object's name, its lengths and its bounds. Names are counters, so another mirror uses them again, and so does a bucket that was restored.

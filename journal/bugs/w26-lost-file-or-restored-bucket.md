@@ -1,5 +1,7 @@
 # W26: a lost file, or a bucket that went back, left a table unreadable under "Healthy"
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **Cause.** Nothing compared the bucket with what the logs name, and a failed read was only logged. Writers created their next slot without looking whether their last ones were still there.
 
 **Fix.**

@@ -1,5 +1,7 @@
 # A table that was attached during its parent's copy lost its rows
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** The parent was served without the attached rows.
 
 **Cause.** `Upkeep` told the catalog that the partition was empty, meaning to move its rows from the mirror, and then skipped that for a pending parent. The copy went on over the partitions that it had surveyed.

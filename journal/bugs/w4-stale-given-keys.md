@@ -1,5 +1,7 @@
 # A copy left out rows after a refused first attempt
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** Rows that had moved between two attempts were missing.
 
 **Cause.** The keys of pieces that were read ahead stayed on disk under the table's id, and the next attempt gave its pieces the same numbers. Deleting them at the close is not enough, since a reader may record a piece after that. A refill, or a second attached partition, shared the id likewise.

@@ -1,5 +1,7 @@
 # An open writer's rows kept an old label or composite
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** In 0.3.0, rows of a transaction that was open during `ALTER TYPE` kept the old text, and were doubled if it was in the key.
 
 **Cause.** PostgreSQL decodes such a transaction as before the DDL, and in a copy the stream has the last word.

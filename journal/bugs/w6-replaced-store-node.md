@@ -1,5 +1,7 @@
 # W6: a replaced store node's old process still counted as holding copies
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** `store-3` moved to another port and an empty folder while its old process ran. PUTs that the old process served listed its disk as `store-3`, so the new node never fetched them, under "Healthy".
 Losing the other two disks then lost all of them. An old process that started again also put its address back into the namespace.
 

@@ -1,5 +1,7 @@
 # W7: a log that does not lead up to its snapshot was kept
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A source node or store voter was killed just as a snapshot from its leader went into place, or had one bit flipped shortly below its snapshot's label.
 It then refused every entry, through any number of restarts. If its old log was of another history and it later led, it gave a peer uncommitted entries in place of acknowledged ones.
 

@@ -1,5 +1,7 @@
 # A new copy restarted the feed without a sign
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** A reader of `WHERE _position > last` got every row inserted again, and never heard of deletes.
 
 **Cause.** A new copy is a new table with a new feed, and nothing marked that.

@@ -1,5 +1,7 @@
 # W9: a new copy deleted a table's grants
 
+**Found by** the search of 0.3.0, by models that read and ran it.
+
 **How it showed.** After a migration that made capture copy a table again, its analysts got `42501`. A lost slot took every table from every user.
 
 **Cause.** Grants hold the mirror's id of a table, and each copy has a new one. The attribute `first_id` had mended this only for a table

@@ -1,5 +1,7 @@
 # A view that used a join's whole row showed other columns than at the source
 
+**Found by** the model that [checked the promises](../promise-checks.md).
+
 **How it showed.** `SELECT to_jsonb(j) FROM (a JOIN b ON id = k) j` in a view showed columns that were added or renamed later. It also showed columns that the view's owner may not read. No release had it.
 
 **Cause.** PostgreSQL fixes a join's columns at `CREATE VIEW`, but prints `j.*` and records no dependency on them. Only a table's whole row was recognized.
