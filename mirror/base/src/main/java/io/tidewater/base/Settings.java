@@ -63,6 +63,7 @@ public final class Settings {
             "How the built-in source stores rows. `dense` takes about 40% less disk than `fast`, and more processor time.",
             "fast",
             "dense");
+
     public static final Setting<String> SOURCE_GUARD = choice(
             "source.guard",
             "PostgreSQL: `on` makes it refuse writes to mirrored tables past `source.max_backlog`.",
@@ -135,6 +136,7 @@ public final class Settings {
             "PostgreSQL: what reads do until capture has described the source: `wait`, or `serve`, which ignores its collations, defaults and row security as 0.2.0 did.",
             "wait",
             "serve");
+
     public static final Setting<Duration> QUERY_HEAD_CHECK_INTERVAL = duration(
             "query.head_check_interval",
             "5ms",
@@ -189,6 +191,7 @@ public final class Settings {
             "tls.certificate",
             "",
             "The absolute path of a PEM certificate chain. With it the SQL ports offer TLS, and require it of other hosts.");
+
     public static final Setting<String> TLS_KEY =
             text("tls.key", "", "The absolute path of that certificate's private key, in unencrypted PKCS #8 PEM.");
 
@@ -219,6 +222,7 @@ public final class Settings {
      */
     public static final Setting<Double> STORE_INJECT_ERRORS =
             share("store.inject_errors", "Share of requests that the built-in store answers with 500 or 409.");
+
     public static final Setting<Double> STORE_INJECT_SLOWDOWNS =
             share("store.inject_slowdowns", "Share of requests that it answers with 503 SlowDown.");
     public static final Setting<Double> STORE_INJECT_LOST_REPLIES =
@@ -237,6 +241,7 @@ public final class Settings {
             "When all ports use TLS, with the cluster's own certificates: `auto`, once any node is off loopback, or `always`.",
             "auto",
             "always");
+
     public static final Setting<Duration> ELECTION_TIMEOUT = duration(
             "cluster.election_timeout",
             "500ms",
@@ -262,6 +267,7 @@ public final class Settings {
             "AES256",
             "aws:kms",
             "aws:kms:dsse");
+
     public static final Setting<String> STORE_KMS_KEY =
             text("store.kms_key", "", "The KMS key for that encryption. Empty means S3's own.");
     public static final Setting<String> STORE_CHECKSUM = choice(

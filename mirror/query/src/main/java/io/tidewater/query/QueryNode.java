@@ -16,10 +16,7 @@ import io.tidewater.pgwire.server.ServerOptions;
 import io.tidewater.query.agree.PeerPort;
 import io.tidewater.query.engine.EngineLimits;
 import io.tidewater.query.engine.QueryEngine;
-import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.MirrorFollower;
-import io.tidewater.query.follow.Read;
-import io.tidewater.query.follow.ReadOptions;
 import io.tidewater.query.maintained.MaintainedQueries;
 import io.tidewater.query.maintained.Policy;
 import io.tidewater.query.server.CancelRelay;
@@ -28,7 +25,6 @@ import io.tidewater.query.server.Users;
 import io.tidewater.query.spread.RemoteWorker;
 import io.tidewater.query.warm.WarmUp;
 import io.tidewater.scan.ReadException;
-import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
@@ -95,17 +91,13 @@ public final class QueryNode implements Node {
     }
 
     /**
-     * A state no older than a read of {@code applied} that begins now would see.
+     * The state that a read of {@code applied} sees now.
      *
      * @throws StoreException if this node cannot prove that it is current
      */
     public MirrorState applied() {
         try {
-            Read read;
-            do {
-                read = mirror.begin(Database.APPLIED, ReadOptions.DEFAULT);
-            } while (!read.confirm());
-            return ((MirrorSnapshot) mirror.latest(Database.APPLIED).orElseThrow()).state();
+            return mirror.readApplied();
         } catch (ReadException e) {
             throw new StoreException(String.valueOf(e.getMessage()), e, false);
         }

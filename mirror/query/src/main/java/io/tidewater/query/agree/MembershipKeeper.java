@@ -1,6 +1,7 @@
 package io.tidewater.query.agree;
 
 import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.StoreException;
 import io.tidewater.query.agree.Agreement.Stall;
@@ -125,15 +126,20 @@ public final class MembershipKeeper {
         }
     }
 
-    /** Makes at most one change, or waits a little if none is due. For one thread at a time. */
-    public void keep() {
+    /**
+     * Makes at most one change, or waits a little if none is due. For one thread at a time.
+     *
+     * @return whether it looked at the store and found no members
+     */
+    @CanIgnoreReturnValue
+    public boolean keep() {
         wake = new CompletableFuture<>();
         Membership now = agreement.membership();
         if (now.settled().contains(self) && !agreement.isInformed()) {
             // Until the founding, others may have been reading by the store's head.
             readHeads.run();
             agreement.noteInformed(now);
-            return;
+            return false;
         }
         if (now.settled().contains(self)) {
             hasSettled = true;
@@ -158,11 +164,14 @@ public final class MembershipKeeper {
             }
         } else if (!hasLooked || environment.nanoTime() - lookedNanos > period.toNanos()) {
             lookedNanos = environment.nanoTime();
-            agreement.adopt(log.newest(now));
+            Membership found = log.newest(now);
+            agreement.adopt(found);
             hasLooked = true;
+            return found.isVacant();
         } else {
             environment.await(wake, PULSE.multipliedBy(5));
         }
+        return false;
     }
 
     /** Gives up this process's seat, so that nobody will wait for it. For after the last {@link #keep}. */

@@ -84,6 +84,16 @@ final class AgreedReads {
         });
     }
 
+    /** A founder begins by reading the heads, so it will know what this node held before a look that found no members. */
+    void keepMembership() {
+        Optional<MirrorSnapshot> live = follower.confirmed(Database.LIVE);
+        Optional<MirrorSnapshot> applied = follower.confirmed(Database.APPLIED);
+        if (keeper.keep()) {
+            live.ifPresent(safeLive::raise);
+            applied.ifPresent(safeApplied::raise);
+        }
+    }
+
     private boolean isRecorded(Database database, Served served) {
         return !served.oldFormat() && agreement.isRecorded(database.ordinal(), served.slot());
     }
@@ -91,7 +101,7 @@ final class AgreedReads {
     /** Empty while that is before the position that the session waits for. */
     private Optional<Read> unproven(Database database, ReadOptions options) {
         Optional<MirrorSnapshot> safe = safe(database).get();
-        if (safe.isEmpty() || agreement.membership().isVacant()) {
+        if (safe.isEmpty()) {
             Read newest = byHead.unchecked(database, options);
             follower.confirmed(database).ifPresent(safe(database)::raise);
             return Optional.of(newest);

@@ -4,6 +4,7 @@ import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A snapshot whose scans stop once the guard throws. */
-record GuardedSnapshot(Snapshot snapshot, Cancellation guard) implements Snapshot {
+record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements Snapshot {
     @Override
     public Position position() {
         return snapshot.position();

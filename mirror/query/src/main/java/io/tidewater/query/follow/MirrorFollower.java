@@ -27,6 +27,7 @@ import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,7 +168,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** See {@link MembershipKeeper#keep}. A node takes no seat before it has loaded the logs, which shows that the bucket is its own. */
     public void keepMembership() {
         if (follower.confirmed(Database.LIVE).isPresent()) {
-            agreeing.orElseThrow().keeper.keep();
+            agreeing.orElseThrow().reads.keepMembership();
         } else {
             environment.sleep(MembershipKeeper.PULSE);
         }
@@ -207,6 +208,15 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         return agreeing.isPresent()
                 ? agreeing.get().reads.begin(database, options, true)
                 : reads.begin(database, options);
+    }
+
+    /** A read of {@code applied}, for one who opens the files itself. */
+    public MirrorState readApplied() {
+        Read read;
+        do {
+            read = begin(Database.APPLIED, ReadOptions.DEFAULT);
+        } while (!read.confirm());
+        return ((GuardedSnapshot) read.snapshot()).snapshot().state();
     }
 
     @Override

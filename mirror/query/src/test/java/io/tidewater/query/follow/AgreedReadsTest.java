@@ -1,6 +1,5 @@
 package io.tidewater.query.follow;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.tidewater.log.Entry;
 import io.tidewater.query.agree.Member;
 import io.tidewater.query.agree.Membership;
 import io.tidewater.query.agree.MembershipLog;
+import io.tidewater.query.agree.Note;
 import io.tidewater.query.agree.Peers;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -33,6 +33,7 @@ class AgreedReadsTest {
     private final FaultyStore store = new FaultyStore(written.store);
     private final Map<String, MirrorFollower> reachable = new HashMap<>();
     private boolean hasPeers;
+    private Runnable whileAReplyTravels = () -> {};
 
     @Test
     void aWrongGuessMovesOnByThePeersEntriesWithoutTheStore() {
@@ -72,14 +73,65 @@ class AgreedReadsTest {
     void liveIsNeverBehindWhatAppliedHasShownOnAnyNode() {
         MirrorFollower member = start("a", true);
         MirrorFollower client = start("b", false);
-        publish();
-        written.compact();
-        written.apply();
+        publishAndApply();
 
         assertThat(Scans.read(client, Database.APPLIED).position().value()).isEqualTo(1);
 
         assertThat(position(member)).isEqualTo(1);
         assertThat(position(client)).isEqualTo(1);
+    }
+
+    @Test
+    void liveIsNeverBehindWhatTheCatalogHasShown() {
+        publishAndApply();
+        MirrorFollower member = start("a", true);
+        MirrorFollower client = start("b", false);
+        whileAReplyTravels = () -> {
+            publishAndApply();
+            environment.sleep(Duration.ofSeconds(3));
+            client.step();
+        };
+
+        long shown = client.readApplied().applied().position().value();
+
+        assertThat(position(member)).isGreaterThanOrEqualTo(shown);
+    }
+
+    @Test
+    void aCutOffReadIsNotAheadOfAMemberThatWasFoundedUnnoticed() {
+        hasPeers = true;
+        var log = new MembershipLog(written.store, environment);
+        publish();
+        MirrorFollower member = start("a", true);
+        MirrorFollower client = start("b", false);
+        reachable.clear();
+        for (int i = 0; i < 10; i++) {
+            settle(client);
+        }
+        assertThat(log.newest(Membership.NONE).isVacant()).isTrue();
+        environment.sleep(Duration.ofSeconds(3));
+        settle(member);
+        assertThat(log.newest(Membership.NONE).isVacant()).isFalse();
+        publish();
+        client.step();
+
+        refuseAll();
+        long shown = cutOffPosition(client);
+        store.follow((_, _) -> Fault.NONE);
+
+        assertThat(position(member)).isGreaterThanOrEqualTo(shown);
+    }
+
+    @Test
+    void withNoMembersACutOffReadHasWhatTheNodeHeldAtItsLastLook() {
+        publish();
+        MirrorFollower node = start("a", false);
+        publish();
+        environment.sleep(Duration.ofSeconds(3));
+        settle(node);
+        refuseAll();
+
+        assertThat(cutOffPosition(node)).isEqualTo(2);
     }
 
     @Test
@@ -146,10 +198,15 @@ class AgreedReadsTest {
     }
 
     private MirrorFollower start(String name, boolean wantsSeat) {
-        Peers peers = (to, request) -> reachable.containsKey(to.host())
-                ? CompletableFuture.completedFuture(
-                        requireNonNull(reachable.get(to.host())).answer(request))
-                : CompletableFuture.failedFuture(new IOException("Cut off"));
+        Peers peers = (to, request) -> {
+            MirrorFollower callee = reachable.get(to.host());
+            if (callee == null) {
+                return CompletableFuture.failedFuture(new IOException("Cut off"));
+            }
+            Note reply = callee.answer(request);
+            whileAReplyTravels.run();
+            return CompletableFuture.completedFuture(reply);
+        };
         var self = new Member(name, environment.newId(), name, 0, List.of());
         var node = new MirrorFollower(
                 environment,
@@ -175,6 +232,12 @@ class AgreedReadsTest {
         written.publish(0);
     }
 
+    private void publishAndApply() {
+        publish();
+        written.compact();
+        written.apply();
+    }
+
     private void publishInFormat(int format) {
         publish();
         Entry last = written.lastBatch();
@@ -191,6 +254,12 @@ class AgreedReadsTest {
 
     private static long position(Mirror node) {
         return Scans.read(node, Database.LIVE).position().value();
+    }
+
+    private static long cutOffPosition(Mirror node) {
+        Read read = node.begin(Database.LIVE, new ReadOptions(Position.ZERO, null, true, Cancellation.NONE));
+        assertThat(read.confirm()).isTrue();
+        return read.snapshot().position().value();
     }
 
     private static void assertFails(Reason reason, Mirror node, ReadOptions options) {
