@@ -29,7 +29,7 @@ The second run was noisier, and two of its "before" figures are implausible. The
   stays within an eighth of `query.memory`. A longer one, from a scan or one of our functions, sends it to the worker, still as a quick query. None of 528 queries of `bench adhoc` and its dashboards went there.
   The bound is for each query, so dozens of worst cases at once could together pass it. The guard on the node's memory stops them between chunks.
 - **In the worker** `RLIMIT_DATA` is moved every 10 ms, to what is mapped plus what may still be filled. A refused block is an ordinary error to DuckDB, so open results survive a runaway. At one and a half times the bound the worker ends itself.
-  That happened in the memory tests at a load of 190, probably because jemalloc refills mappings that it has kept, which the kernel has already granted.
+  jemalloc may keep no mappings, since it could [fill those unasked](bugs/worker-fills-what-it-kept-mapped.md).
 - **After a death** queries start again. From the second on they take turns, and the one in whose turn the worker dies again fails.
 
 What failed first:

@@ -4,6 +4,7 @@ import io.tidewater.base.Processes;
 import io.tidewater.query.duckdb.Allocators;
 import io.tidewater.query.duckdb.ThisProcess;
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * The hard bound on a worker's memory. DuckDB's limit does not count the strings of the chunks in flight, and no interrupt
@@ -14,6 +15,9 @@ import java.time.Duration;
  * memory, which fails the query that asked for it. Should the JVM be refused, the worker ends.
  */
 final class WorkerMemory {
+    /** Otherwise DuckDB's allocator maps far ahead and never unmaps, and such room can be filled without asking the kernel. */
+    static final Map<String, String> ENVIRONMENT = Map.of("DUCKDB_JE_MALLOC_CONF", "retain:false");
+
     /** Beyond the guard's limit, so that it gets to judge whatever grows slowly. */
     private static final long MARGIN_BYTES = 256 << 20;
 

@@ -182,6 +182,7 @@ final class WorkerProcess implements AutoCloseable {
                 .directory(folder.toFile())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().putAll(WorkerMemory.ENVIRONMENT);
         builder.environment()
                 .put(
                         "CLASSPATH",

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
+import io.tidewater.base.Processes;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.query.duckdb.DuckQuery;
@@ -221,6 +222,13 @@ class QueryEngineTest {
             }
             assertThat(rows).isEqualTo(3_000_000);
         }
+
+        ProcessHandle worker = ProcessHandle.of(
+                        metrics.gauges().get(Gauges.WORKER_PID).longValue())
+                .orElseThrow();
+        Eventually.until(
+                "the worker has unmapped what the next runaway could fill unasked",
+                () -> Processes.bytes(worker, "VmData") < 1 << 30);
     }
 
     @Test
