@@ -83,7 +83,8 @@ final class GrantOptions {
         Grants left = held.minus(fewer);
         requireGone(left.tables(), fewer.tables(), known, "tables");
         requireGone(left.feeds(), fewer.feeds(), known, "feeds");
-        return left.minus(new Grants(inSchemas(fewer.tables(), known), inSchemas(fewer.feeds(), known)));
+        return left.minus(new Grants(
+                inSchemas(left.tables(), fewer.tables(), known), inSchemas(left.feeds(), fewer.feeds(), known)));
     }
 
     private void requireGone(Selection left, Selection fewer, List<Table> known, String kind) {
@@ -105,11 +106,14 @@ final class GrantOptions {
                 });
     }
 
-    private static Selection inSchemas(Selection chosen, List<Table> known) {
-        return Selection.ofTables(Set.copyOf(known.stream()
-                .filter(table -> chosen.schemas().contains(table.schema))
-                .map(Table::id)
-                .toList()));
+    /** A table that is out of the mirror returns with its grants, and may be in any schema. */
+    private static Selection inSchemas(Selection held, Selection chosen, List<Table> known) {
+        if (chosen.schemas().isEmpty()) {
+            return Selection.NONE;
+        }
+        Set<Integer> ids = new HashSet<>(held.tableIds());
+        known.stream().filter(table -> !chosen.schemas().contains(table.schema)).forEach(table -> ids.remove(table.id));
+        return Selection.ofTables(ids);
     }
 
     private Grants named(List<Table> known) {

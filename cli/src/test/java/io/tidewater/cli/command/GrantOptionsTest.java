@@ -1,0 +1,34 @@
+package io.tidewater.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.Selection;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class GrantOptionsTest {
+    private static final List<GrantOptions.Table> KNOWN = List.of(
+            new GrantOptions.Table(1, "sales", "deals", false), new GrantOptions.Table(2, "public", "open", false));
+    private static final int ABSENT = 3;
+
+    private final GrantOptions options = new GrantOptions();
+
+    @Test
+    void revokingASchemaLeavesNoGrantForATableToReturnWith() {
+        options.schemas = List.of("sales");
+        assertThat(options.revokedFrom(byName(1, 2, ABSENT), KNOWN)).isEqualTo(byName(2));
+    }
+
+    @Test
+    void revokingATableLeavesAnAbsentOneItsGrant() {
+        options.names = List.of("sales.deals");
+        assertThat(options.revokedFrom(byName(1, 2, ABSENT), KNOWN)).isEqualTo(byName(2, ABSENT));
+    }
+
+    private static Grants byName(Integer... ids) {
+        Selection chosen = Selection.ofTables(Set.of(ids));
+        return new Grants(chosen, chosen);
+    }
+}
