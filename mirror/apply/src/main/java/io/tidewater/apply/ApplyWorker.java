@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ public final class ApplyWorker {
     private final JobRunner jobs;
     private final Pace silence;
     private final Map<Duty, Problem> problems = new ConcurrentSkipListMap<>();
+    private final AtomicBoolean failedSinceBeat = new AtomicBoolean();
     private volatile Optional<CommitterDuties> duties = Optional.empty();
     private volatile Optional<Resignation> resignation = Optional.empty();
     private volatile boolean loaded;
@@ -110,6 +112,9 @@ public final class ApplyWorker {
                     duty,
                     new Problem(
                             "Cannot %s: %s".formatted(duty.purpose(), e.getMessage()), e instanceof StoreException));
+            if (e instanceof StoreException && MAIN_DUTIES.contains(duty)) {
+                failedSinceBeat.set(true);
+            }
             throw e;
         }
     }
@@ -121,7 +126,8 @@ public final class ApplyWorker {
                 .filter(Problem::ofStore)
                 .findFirst();
         leader.headway().beat(state, metered.transfers(), leader.isBusy(), failure.isPresent());
-        if (leader.headway().shouldGiveWay()) {
+        // A failure stays on record throughout the next try, which may be long and yet succeed.
+        if (failedSinceBeat.getAndSet(false) && leader.headway().shouldGiveWay()) {
             String reason = "It gave up the lead, and no node has got further since. "
                     + failure.orElseThrow().text();
             LOG.warn("Giving up the lead. {}", failure.orElseThrow().text());

@@ -81,9 +81,12 @@ class HeadwayTest {
                 ? FaultyStore.Fault.REFUSED
                 : FaultyStore.Fault.NONE);
         mirror.clock.sleep(options.interval());
-        assertThatThrownBy(() -> mirror.worker.step(Duty.COMPACT_CHANGES)).isInstanceOf(StoreException.class);
 
         for (int second = 0; second < 70; second++) {
+            if (mirror.worker.report().leader()) {
+                assertThatThrownBy(() -> mirror.worker.step(Duty.COMPACT_CHANGES))
+                        .isInstanceOf(StoreException.class);
+            }
             beat(1);
             standby.step(Duty.LEAD);
         }
@@ -96,6 +99,27 @@ class HeadwayTest {
         beat(1);
         assertThat(mirror.state().applied().position())
                 .isEqualTo(mirror.batches.last().through());
+        assertThat(mirror.worker.report().problems()).isEmpty();
+    }
+
+    @Test
+    void aLongRoundThatFollowsOneFailureMayFinish() {
+        mirror.duties.remove(Duty.APPLY);
+        mirror.round();
+        mirror.restart();
+        mirror.store.follow(
+                (_, key) -> key.startsWith(ObjectNames.TABLES) ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE);
+        assertThatThrownBy(() -> mirror.worker.step(Duty.APPLY)).isInstanceOf(StoreException.class);
+
+        mirror.store.follow((_, key) -> {
+            if (key.startsWith(ObjectNames.TABLES)) {
+                beat(65);
+            }
+            return FaultyStore.Fault.NONE;
+        });
+        mirror.worker.step(Duty.APPLY);
+
+        assertThat(mirror.state().pending()).isEmpty();
         assertThat(mirror.worker.report().problems()).isEmpty();
     }
 
