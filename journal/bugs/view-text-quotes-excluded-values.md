@@ -10,4 +10,8 @@
 
 **Test.** `ViewDescriptionTest.theTextOfAViewThatReadsWhatIsExcludedStaysOut`, which failed before.
 
-**Left.** By reading, a view that reaches the column only through a join's whole row or a function keeps its text: PostgreSQL records no dependency there.
+**Tried to break it.** A tester (a model) showed that a view which reaches the column through a join's whole row kept its text, since PostgreSQL records no dependency there.
+`may_use_whole_join` now takes such a view to read every column of its tables, and the test's `by_join` fails without it.
+It goes by the view's having both a join with an alias and a whole row of type `record`, so a view that has the two apart, over a table with an excluded column, cannot be read either.
+
+**Left.** By reading, a view that reaches the column only through one of the source's own functions keeps its text.

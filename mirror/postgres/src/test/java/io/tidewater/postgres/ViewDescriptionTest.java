@@ -61,9 +61,12 @@ class ViewDescriptionTest extends OnEachVersion {
                 CREATE VIEW above AS SELECT id FROM direct WHERE ssn = 'private';
                 CREATE VIEW by_row AS SELECT 1 FROM people p WHERE to_jsonb(p) ->> 'ssn' = 'private';
                 CREATE VIEW by_row_too AS SELECT id FROM people p WHERE to_jsonb(p) ->> 'ssn' = 'private';
+                CREATE VIEW by_join AS SELECT id FROM (people CROSS JOIN (SELECT 1) one) j WHERE to_jsonb(j) ->> 'ssn' = 'private';
+                CREATE VIEW by_subquery AS SELECT to_jsonb(s) FROM (SELECT id FROM people JOIN harmless USING (id)) s;
                 CREATE VIEW by_key AS SELECT 1 FROM keys WHERE k = 'private'""");
         assertThat(rig.settled().database().values().toString()).doesNotContain("private");
         assertThat(query("harmless")).isPresent();
+        assertThat(query("by_subquery")).isPresent();
 
         rig.sql(
                 "DROP VIEW by_row, by_row_too; CREATE OR REPLACE VIEW direct AS SELECT id, ''::text AS ssn FROM people");

@@ -21,6 +21,12 @@ BEGIN RETURN EXISTS (SELECT FROM pg_rewrite, pg_class c WHERE ev_class = target 
   AND strpos(ev_action::text, format(':varattno 0 :vartype %s ', reltype)) > 0);
 END $$;
 
+-- PostgreSQL records no use of the columns in a join's whole row. That is of type record, and only a join with an alias has one.
+CREATE OR REPLACE FUNCTION @mirror@.may_use_whole_join (target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND rulename = '_RETURN'
+  AND strpos(ev_action::text, format(':varattno 0 :vartype %s ', 'record'::regtype::oid)) > 0 AND strpos(ev_action::text, '} :rtindex ') > 0);
+END $$;
+
 -- Anyone can define a view of a table that they may not read. It is reading the view that fails.
 CREATE OR REPLACE FUNCTION @mirror@.owner_may_read (target oid, owner oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN NOT EXISTS (SELECT FROM @mirror@.view_uses(target) WHERE CASE
@@ -43,7 +49,8 @@ BEGIN RETURN QUERY
     UNION ALL SELECT relation, (hidden).number, format('the column %s.%s', @mirror@.qualified_name(relation), (hidden).name)
     FROM tables, @mirror@.hidden_columns(relation) WHERE NOT allowed),
   above(view, name) AS (
-    SELECT view, name FROM uses JOIN parts USING (object) WHERE number IS NULL OR number = part OR @mirror@.uses_whole_row(view, object)
+    SELECT view, name FROM uses JOIN parts USING (object)
+    WHERE number IS NULL OR number = part OR @mirror@.uses_whole_row(view, object) OR @mirror@.may_use_whole_join(view)
     UNION SELECT uses.view, name FROM above JOIN uses ON object = above.view)
   SELECT view, min(name) FROM above WHERE view = ANY (targets) GROUP BY view;
 END $$;
