@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Strings;
 import com.google.common.io.Resources;
 import com.google.common.net.HttpHeaders;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.AdminClient;
+import io.tidewater.base.ClientWaits;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterTls;
@@ -16,15 +18,21 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A node's read-only HTTP endpoints: its report, health and metrics, and the cluster's status page. */
 final class AdminServer {
+    static final int MOST_WAITING = 128;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final String JSON = "application/json";
     private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -39,6 +47,7 @@ final class AdminServer {
     private final Metrics metrics;
     private final PrometheusPage prometheus;
     private final TableSizes tables;
+    private final ClientWaits waits = new ClientWaits(() -> PATIENCE, MOST_WAITING);
 
     AdminServer(NodeContext context, Supplier<NodeReport> report, TableSizes tables) {
         this.tables = tables;
@@ -48,18 +57,27 @@ final class AdminServer {
         this.report = report;
     }
 
-    void listen(NodeContext context) {
+    @CanIgnoreReturnValue
+    HttpServer listen(NodeContext context) {
         HttpServer server = HttpPorts.bind(context.self(), context.self().adminPort(), ClusterTls.ifRequired(context));
         server.createContext("/", this::handle);
         // Platform threads answer even when a role keeps every virtual thread's carrier busy.
-        server.setExecutor(Executors.newCachedThreadPool());
+        Executor threads = Executors.newCachedThreadPool();
+        server.setExecutor(request -> threads.execute(() -> {
+            waits.begin();
+            try {
+                request.run();
+            } finally {
+                waits.end();
+            }
+        }));
         server.start();
+        return server;
     }
 
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
-            String path = exchange.getRequestURI().getPath();
-            Reply reply = isAuthorized(exchange) ? page(path) : pageForStrangers(path);
+            Reply reply = replyTo(exchange);
             if (reply.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
                 exchange.getResponseHeaders().set(HttpHeaders.WWW_AUTHENTICATE, "Basic realm=\"Tidewater\"");
             }
@@ -68,6 +86,20 @@ final class AdminServer {
                     .set(AdminClient.CLUSTER_HEADER, config.id().toString());
             exchange.sendResponseHeaders(reply.status(), reply.body().length);
             exchange.getResponseBody().write(reply.body());
+        }
+    }
+
+    /** The node's own work must never be interrupted, and is no wait for the client. */
+    private Reply replyTo(HttpExchange exchange) throws IOException {
+        waits.end();
+        try {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptedIOException("The client took too long");
+            }
+            String path = exchange.getRequestURI().getPath();
+            return isAuthorized(exchange) ? page(path) : pageForStrangers(path);
+        } finally {
+            waits.begin();
         }
     }
 

@@ -1,15 +1,12 @@
 package io.tidewater.catalog;
 
+import io.tidewater.base.ClientWaits;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs each request on a thread of its own, and hangs up on clients that keep theirs waiting. Only a few requests work at
@@ -31,21 +28,18 @@ final class Visits implements Executor {
     /** The JDK's server keeps a buffer of twice the largest write for as long as a connection lives. */
     private static final int WRITE_BYTES = 32 << 10;
 
-    private static final Duration TICK = Duration.ofMillis(250);
     private static final ScopedValue<Visit> CURRENT = ScopedValue.newInstance();
 
-    private final Patience patience;
     private final Allowance downloadMemory;
     private final Semaphore working = new Semaphore(MOST_WORKING, true);
-    /** Since when each has waited for its client, the longest first. */
-    private final SequencedMap<Visit, Long> waits = new LinkedHashMap<>();
-
-    private final SequencedMap<Visit, Long> downloadWaits = new LinkedHashMap<>();
-    private boolean ticking;
+    private final ClientWaits waits;
+    private final ClientWaits downloadWaits;
 
     Visits(Patience patience, Allowance downloadMemory) {
-        this.patience = patience;
         this.downloadMemory = downloadMemory;
+        waits = new ClientWaits(patience::usual, patience.mostWaiting());
+        downloadWaits = new ClientWaits(
+                () -> downloadMemory.isAwaited() ? patience.crowded() : patience.download(), Integer.MAX_VALUE);
     }
 
     /** The request of the calling thread. */
@@ -66,43 +60,8 @@ final class Visits implements Executor {
         });
     }
 
-    private synchronized void begin(SequencedMap<Visit, Long> kind, Visit visit) {
-        kind.put(visit, System.nanoTime());
-        if (waits.size() > patience.mostWaiting()) {
-            waits.pollFirstEntry().getKey().hangUp();
-        }
-        tickLater();
-    }
-
-    private synchronized void end(Visit visit) {
-        waits.remove(visit);
-        downloadWaits.remove(visit);
-    }
-
-    private synchronized void tick() {
-        ticking = false;
-        expire(waits, patience.usual());
-        expire(downloadWaits, downloadMemory.isAwaited() ? patience.crowded() : patience.download());
-        tickLater();
-    }
-
-    private void tickLater() {
-        if (!ticking && !(waits.isEmpty() && downloadWaits.isEmpty())) {
-            ticking = true;
-            CompletableFuture.delayedExecutor(TICK.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-                    .execute(this::tick);
-        }
-    }
-
-    private static void expire(SequencedMap<Visit, Long> kind, Duration limit) {
-        while (!kind.isEmpty() && System.nanoTime() - kind.firstEntry().getValue() > limit.toNanos()) {
-            kind.pollFirstEntry().getKey().hangUp();
-        }
-    }
-
     /** One request, which at any time works, waits for its client, or does neither. */
     final class Visit {
-        private final Thread thread = Thread.currentThread();
         private boolean works;
 
         void work() throws IOException {
@@ -117,7 +76,7 @@ final class Visits implements Executor {
 
         void awaitClient() {
             rest();
-            begin(waits, this);
+            waits.begin();
         }
 
         /** Room for one piece of a file: as much as is wanted while there is plenty, and otherwise the least. */
@@ -134,25 +93,21 @@ final class Visits implements Executor {
             write(downloadWaits, body, bytes);
         }
 
-        private void write(SequencedMap<Visit, Long> kind, OutputStream body, byte[] bytes) throws IOException {
+        private void write(ClientWaits kind, OutputStream body, byte[] bytes) throws IOException {
             for (int at = 0; at < bytes.length; at += WRITE_BYTES) {
                 rest();
-                begin(kind, this);
+                kind.begin();
                 body.write(bytes, at, Math.min(WRITE_BYTES, bytes.length - at));
             }
         }
 
         private void rest() {
-            end(this);
+            waits.end();
+            downloadWaits.end();
             if (works) {
                 works = false;
                 working.release();
             }
-        }
-
-        /** An interrupt closes the channel that the thread reads or writes. */
-        private void hangUp() {
-            thread.interrupt();
         }
     }
 }

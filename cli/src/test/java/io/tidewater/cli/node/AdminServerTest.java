@@ -1,0 +1,68 @@
+package io.tidewater.cli.node;
+
+import static io.tidewater.testkit.Eventually.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Role;
+import io.tidewater.testkit.TestNodes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdminServerTest {
+    private static final int EXCESS = 10;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET /hea", "POST /health HTTP/1.1\r\nContent-Length: 100\r\n\r\nhalf"})
+    void silentClientsHoldOnlySoManyThreads(String halfARequest, @TempDir Path directory) throws IOException {
+        var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
+        var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
+        HttpServer server = new AdminServer(
+                        context, () -> new NodeReport(true, false, List.of()), new TableSizes(config))
+                .listen(context);
+        try (var closer = Closer.create()) {
+            closer.register(() -> server.stop(0));
+            List<SocketChannel> silent = new ArrayList<>();
+            while (silent.size() < AdminServer.MOST_WAITING + EXCESS) {
+                silent.add(closer.register(send(server, halfARequest)));
+                silent.getLast().configureBlocking(false);
+            }
+
+            until("the longest waits have ended", () -> {
+                silent.removeIf(AdminServerTest::isCutOff);
+                return silent.size() <= AdminServer.MOST_WAITING;
+            });
+            SocketChannel user = closer.register(send(server, "GET /health HTTP/1.0\r\n\r\n"));
+            assertThat(Channels.newInputStream(user)).asString(UTF_8).endsWith("\r\nserving\n");
+        }
+    }
+
+    private static SocketChannel send(HttpServer server, String text) throws IOException {
+        SocketChannel channel = SocketChannel.open(server.getAddress());
+        channel.write(UTF_8.encode(text));
+        return channel;
+    }
+
+    private static boolean isCutOff(SocketChannel channel) {
+        try {
+            return channel.read(ByteBuffer.allocate(1024)) < 0;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+}
