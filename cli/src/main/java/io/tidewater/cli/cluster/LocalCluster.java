@@ -138,19 +138,16 @@ public final class LocalCluster {
         down.forEach(Ports::requireFree);
         Map<NodeSpec, Process> launched = new LinkedHashMap<>();
         down.forEach(node -> launched.put(node, processes.launch(config, node, false)));
-        List<String> problems = List.of();
-        Instant changed = Instant.now();
-        Instant shown = changed;
+        Instant shown = Instant.now();
+        var standstill = new Standstill(shown);
         for (ClusterStatus status = ClusterStatus.collect(config);
                 !allServe(status);
                 status = ClusterStatus.collect(config)) {
             launched.forEach(this::requireAlive);
             requireKnownFormat(status);
             Instant now = Instant.now();
-            if (!status.problems().equals(problems)) {
-                problems = status.problems();
-                changed = now;
-            } else if (now.isAfter(changed.plus(UP_STALL))) {
+            List<String> problems = status.problems();
+            if (standstill.observe(problems, now).compareTo(UP_STALL) > 0) {
                 throw new UserError("The cluster does not come up. " + String.join(" ", problems));
             }
             if (now.isAfter(shown.plus(PROGRESS_EVERY))) {

@@ -1,0 +1,13 @@
+# `up` waited for ever for a capture node that could not start
+
+**Found by** a tester (a model) who reran the outside check of W26.
+
+**How it showed.** Capture had stopped on an error, and `up` was still waiting after ten minutes. It should give up after three.
+
+**Cause.** Any change in the problems' text counted as progress, and "Live views are 357 s behind the source" changes each second.
+
+**Fix.** `Standstill` compares the problems without their seconds.
+
+**Test.** `StandstillTest.fallingFurtherBehindIsNoProgress`, which fails when the whole text is compared.
+
+**Cost.** `up` also gives up on a wait that would have ended later, as for a lock. The nodes run on.
