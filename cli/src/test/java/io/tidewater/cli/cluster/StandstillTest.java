@@ -29,7 +29,17 @@ class StandstillTest {
 
     private Duration observe(int second, String problem) {
         var node = new NodeStatus(
-                "node", Role.QUERY, true, null, "", 0, "", false, false, Map.of(Gauges.LAG_SECONDS, second), List.of(problem));
+                "node",
+                Role.QUERY,
+                true,
+                null,
+                "",
+                0,
+                "",
+                false,
+                false,
+                Map.of(Gauges.LAG_SECONDS, second),
+                List.of(problem));
         return standstill.observe(ClusterStatus.of(List.of(node)).problems(), Instant.ofEpochSecond(second));
     }
 }

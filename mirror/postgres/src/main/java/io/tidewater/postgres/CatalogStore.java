@@ -12,9 +12,12 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -24,11 +27,16 @@ import org.slf4j.LoggerFactory;
 final class CatalogStore {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
     private static final String PREFIX = "postgres/catalog/";
+    private static final Duration INTERVAL = Duration.ofSeconds(10);
 
     private final Environment environment;
     private final ObjectStore store;
     private final NavigableMap<String, Catalog.Stored> staged = new ConcurrentSkipListMap<>();
-    private final AtomicReference<String> swept = new AtomicReference<>("");
+    /** The last that was loaded or published. */
+    private Optional<Map.Entry<String, Catalog.Stored>> current = Optional.empty();
+
+    private String swept = "";
+    private long sweptNanos;
 
     CatalogStore(Environment environment, ObjectStore store) {
         this.environment = environment;
@@ -62,29 +70,46 @@ final class CatalogStore {
 
     Catalog.Stored load(String key) {
         byte[] bytes = Retries.call(environment, () -> store.get(key))
-                .orElseThrow(() -> new UserError("The store lacks %s, which the metalog names.".formatted(key)));
+                .orElseThrow(() -> new UserError(
+                        "The store lacks %s, which the metalog names. Put it back from a backup, or start a new mirror under another prefix."
+                                .formatted(key)));
         try (var in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-            return Json.parse(in.readAllBytes(), Catalog.Stored.class);
+            Catalog.Stored catalog = Json.parse(in.readAllBytes(), Catalog.Stored.class);
+            remember(key, catalog);
+            return catalog;
         } catch (IOException e) {
             throw new UserError("%s in the store is damaged: %s".formatted(key, e.getMessage()), e);
         }
     }
 
-    /** Deletes, in the background, what lies before a catalog that has been published. No later entry can name that. */
-    void sweepBefore(String published) {
-        staged.headMap(published, true).clear();
-        if (published.equals(swept.getAndSet(published))) {
-            return;
+    private synchronized void remember(String key, Catalog.Stored catalog) {
+        current = Optional.of(Map.entry(key, catalog));
+    }
+
+    /** An entry that names this catalog is in the metalog, so no later entry can name an earlier one. */
+    synchronized void published(String key) {
+        Optional.ofNullable(staged.get(key)).ifPresent(catalog -> remember(key, catalog));
+        staged.headMap(key, true).clear();
+        if (!key.equals(swept) || environment.nanoTime() - sweptNanos >= INTERVAL.toNanos()) {
+            swept = key;
+            sweptNanos = environment.nanoTime();
+            Optional<Catalog.Stored> catalog =
+                    current.filter(it -> it.getKey().equals(key)).map(Map.Entry::getValue);
+            environment.io().execute(() -> sweep(key, catalog));
         }
-        environment.io().execute(() -> {
-            try {
-                store.list(PREFIX, "", 1000).stream()
-                        .map(ObjectInfo::key)
-                        .filter(key -> key.compareTo(published) < 0)
-                        .forEach(store::delete);
-            } catch (StoreException e) {
-                LOG.debug("Old catalogs stay until the next sweep", e);
+    }
+
+    /** Deletes the earlier ones. If the store has lost this one it is written again, since no capture could resume without it. */
+    private void sweep(String published, Optional<Catalog.Stored> catalog) {
+        try {
+            List<String> keys =
+                    store.list(PREFIX, "", 1000).stream().map(ObjectInfo::key).toList();
+            keys.stream().filter(key -> key.compareTo(published) < 0).forEach(store::delete);
+            if (!keys.contains(published)) {
+                catalog.ifPresent(it -> Retries.createUnique(environment, store, published, compressed(it)));
             }
-        });
+        } catch (StoreException e) {
+            LOG.debug("The catalogs stay as they are until the next sweep", e);
+        }
     }
 }

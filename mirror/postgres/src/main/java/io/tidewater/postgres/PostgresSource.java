@@ -337,7 +337,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
         complete = bookmark.complete();
         publishedPosition = bookmark.position();
-        catalogs.sweepBefore(bookmark.catalog());
+        catalogs.published(bookmark.catalog());
         Optional.ofNullable(resumed).ifPresent(it -> it.disk().published(bookmark.point()));
         Follower current = follower;
         if (current != null) {
