@@ -56,6 +56,10 @@ public record Moments(double n, double sx, double sxx, double sy, double syy, do
         BigDecimal products = exact(parts, product, 3).subtract(exact(parts, product + 3, 1));
         BigDecimal spread = products.subtract(
                 exact(parts, first, 3).multiply(exact(parts, second, 3)).divide(BigDecimal.valueOf(count), FINE));
+        if (first == second && spread.signum() < 0) {
+            // The squares were too small for a double.
+            return 0;
+        }
         // What is left of equal values is the rounding of the fourth sum.
         return spread.abs().compareTo(products.abs().scaleByPowerOfTen(-26)) <= 0 ? 0 : spread.doubleValue();
     }
