@@ -1,10 +1,14 @@
-# A set beside a constant null keeps its rows
+# A set beside a constant null kept its rows
 
-**Found by** a model that was mending the code nearby.
+**Found by** the author (a model) of the fix of [W20](w20-aggregates-at-the-wrong-level.md).
 
-**Open.** `SELECT generate_series(1, 3) + NULL` gives three nulls here. PostgreSQL folds a strict call with a constant null before it looks for sets, and gives one.
-We found it while probing [W20](w20-aggregates-at-the-wrong-level.md).
+**How it showed.** `SELECT generate_series(1, 3) + NULL` gave three nulls. PostgreSQL folds a strict call with a constant null before it looks for sets, and gives one.
+We also answered sets under `AND`, `OR`, `NOT`, `IS TRUE` and `COALESCE`, and in comparisons of rows, which PostgreSQL rejects.
 
-**Cause.** `ExpressionWriter.isAlwaysNull` and `CallAnalyzer.keepingRows` keep every set. A fix must know which of PostgreSQL's functions are strict, which the function table does not record.
+**Cause.** Every set in an argument was kept, since nothing recorded which of PostgreSQL's functions are strict.
 
-**Test.** `DifferentialTest.aSetInAnOperatorWithNullMakesOneRow`, marked as a known bug.
+**Fix.** `SetArguments` lists those that are not, and decides for functions and operators alike. Those places get PostgreSQL's error.
+
+**Tests.** `DifferentialTest.aSetBesideNullMakesAsManyRowsInEveryFunction` draws its calls from `pg_proc` and `pg_operator`, so it checks the list. 97 of its 141 calls failed before. `corpus/mended.sql` and `corpus/errors.sql` have the rest.
+
+**Left.** A parameter that is null cancels no set, which in PostgreSQL depends on the plan. A cancelled set in `WHERE` or `COALESCE`, and a set compared with a subquery, are answered where PostgreSQL rejects them.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -229,13 +228,37 @@ class DifferentialTest {
     }
 
     @Test
-    @KnownBug(
-            value = "A set beside a constant null keeps its rows, where PostgreSQL folds it to one",
-            failsWith = "but got [3]")
-    void aSetInAnOperatorWithNullMakesOneRow() throws SQLException {
-        var query = Probe.of("SELECT count(*) FROM (SELECT generate_series(1, 3) + NULL) s");
+    void aSetBesideNullMakesAsManyRowsInEveryFunction() throws SQLException {
+        var forms = (Answer.Table) Answer.of(postgres, Probe.of("""
+            SELECT DISTINCT ON (name, cardinality(types), strict) name, format('SELECT count(*) FROM (SELECT %s) s',
+              CASE WHEN infix THEN array_to_string(arguments, ' ' || name || ' ') ELSE format('%I(%s)', name, array_to_string(arguments, ', ')) END)
+            FROM (SELECT proname, CASE provariadic WHEN 0 THEN proargtypes::oid[] ELSE '{25, 25}' END, false, proisstrict
+                  FROM pg_proc WHERE prokind = 'f' AND NOT proretset
+                UNION ALL SELECT oprname, ARRAY[oprleft, oprright], true, proisstrict
+                  FROM pg_operator JOIN pg_proc p ON p.oid = oprcode WHERE oprleft <> 0) f(name, types, infix, strict),
+              LATERAL (SELECT min(n) FILTER (WHERE id IN (23, 25, 1082, 1184, 1700, 3802)) FROM unnest(types) WITH ORDINALITY u(id, n)) p(place),
+              LATERAL (SELECT array_agg(CASE WHEN n = coalesce(place, 1) AND (place IS NOT NULL OR type = 'text[]')
+                  THEN format(CASE WHEN place IS NULL THEN 'ARRAY[unnest(ARRAY[''a'', ''b''])]' ELSE 'unnest(ARRAY[NULL, NULL]::%s[])' END, type)
+                  ELSE 'NULL::' || type END ORDER BY n) AS arguments
+                FROM unnest(types) WITH ORDINALITY u(id, n), regexp_replace(regexp_replace(id::regtype::text, '^any(compatible)?array$', 'text[]'), '^any.*', 'text') type) a
+            WHERE cardinality(types) > 1 AND arguments::text ~ 'unnest' AND name !~ '^(extract|position)$' ORDER BY name, cardinality(types), strict, types"""));
+        List<Probe> queries = forms.rows().stream()
+                .filter(form -> !FunctionTable.overloads(form.getFirst()).isEmpty())
+                .map(form -> Probe.of(form.getLast()))
+                .filter(query -> Answer.of(postgres, query) instanceof Answer.Table)
+                .toList();
 
-        assertThat(compare("known", List.of(query), "UTC", 0).same()).isOne();
+        assertThat(compare("sets", queries, "UTC", 0).same()).isGreaterThan(110);
+    }
+
+    /** Testing each pair of rows would outlast the test's limit. */
+    @Test
+    void aRowIsLookedUpInASubqueryEvenWhereUnknownCounts() {
+        var ours = (Answer.Table) mirror.answer(Probe.of("""
+                    SELECT count(*) FROM generate_series(1, 1000000) a
+                    WHERE (a, nullif(a, 7)) NOT IN (SELECT 2 * b, nullif(2 * b, 10) FROM generate_series(1, 1000000) b)"""), ZoneOffset.UTC);
+
+        assertThat(ours.rows()).containsExactly(List.of("500000"));
     }
 
     @Test

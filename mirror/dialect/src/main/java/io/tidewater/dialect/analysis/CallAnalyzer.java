@@ -64,13 +64,15 @@ final class CallAnalyzer {
                 expressions::analyze));
         if (name.equals("clock_timestamp")) {
             expressions.analysis.effects.noteClock();
+        } else if (name.equals("coalesce") && expressions.scope.arguments() == null) {
+            arguments.forEach(argument -> ExpressionAnalyzer.refuseSets(argument, "COALESCE"));
         }
         Node.Clauses clauses = call.clauses();
         Optional<Expr> special = clauses.equals(Node.Clauses.NONE)
                 ? special(name, arguments).or(() -> defined(name, arguments))
                 : Optional.empty();
         if (special.isPresent()) {
-            return keepingRows(special.get(), arguments);
+            return expressions.keepingRows(name, arguments, special.get());
         }
         List<SortKey> order = sortKeys(clauses.order());
         if (clauses.withinGroup()) {
@@ -80,7 +82,7 @@ final class CallAnalyzer {
         Role role = resolved.overload().role();
         check(name, role, clauses, arguments.isEmpty());
         if (role == Role.SCALAR) {
-            return keepingRows(resolved.build(Aggregate.Clauses.NONE), arguments);
+            return expressions.keepingRows(name, arguments, resolved.build(Aggregate.Clauses.NONE));
         }
         Expr filter = clauses.filter() == null
                 ? Core.TRUE
@@ -135,15 +137,6 @@ final class CallAnalyzer {
                 : SortKey.map(order, value -> Comparisons.orderKey(functions, value));
         Expr result = resolved.build(new Aggregate.Clauses(clauses.distinct(), keys, filter, window));
         return window == null ? expressions.aggregateOf(owner, result) : result;
-    }
-
-    /** A definition may ignore an argument, but a set in it still decides how many rows there are. */
-    private Expr keepingRows(Expr result, List<Expr> arguments) {
-        return expressions.scope.arguments() != null || Core.returnsSet(result)
-                ? result
-                : arguments.stream()
-                        .filter(Core::returnsSet)
-                        .reduce(result, (kept, ignored) -> Core.after(ignored, kept));
     }
 
     /** A function with the same answer, for one that the engine gets wrong over this window. */

@@ -149,7 +149,7 @@ final class ExpressionAnalyzer {
                     case Node.Operator operator -> predicates.operator(operator);
                     case Node.And and -> Core.and(conditions(and.terms(), "AND"));
                     case Node.Or or -> Core.or(conditions(or.terms(), "OR"));
-                    case Node.Not not -> Core.not(condition(analyze(not.term()), "NOT"));
+                    case Node.Not not -> Core.not(term(analyze(not.term()), "NOT"));
                     case Node.IsNull test -> predicates.isNull(test);
                     case Node.IsTruth test -> predicates.isTruth(test);
                     case Node.IsDistinct test -> predicates.isDistinct(test);
@@ -162,7 +162,7 @@ final class ExpressionAnalyzer {
                     case Node.ArrayQuery array -> arrayOf(oneColumn(array.query()));
                     case Node.ArrayOf array -> array(all(array.elements()));
                     case Node.Row row -> row(row);
-                    case Node.Subscript subscript -> subscript(analyze(subscript.array()), analyze(subscript.index()));
+                    case Node.Subscript subscript -> subscript(subscript);
                     case Node.Slice slice ->
                         functions.call(
                                 "#slice",
@@ -195,6 +195,19 @@ final class ExpressionAnalyzer {
 
     Expr condition(Expr value, String place) {
         return Coercion.require(functions, value, SqlType.BOOL, place);
+    }
+
+    /** A condition within an expression, where a set is not allowed even if the expression is in a select list. */
+    Expr term(Expr value, String place) {
+        if (scope.arguments() == null && Core.returnsSet(value)) {
+            throw new PgException(SqlState.DATATYPE_MISMATCH, "argument of " + place + " must not return a set");
+        }
+        return condition(value, place);
+    }
+
+    /** See {@link SetArguments}. Within a definition, the call that it defines decides. */
+    Expr keepingRows(String name, List<Expr> arguments, Expr result) {
+        return scope.arguments() == null ? SetArguments.apply(name, arguments, result) : result;
     }
 
     /** The columns of an item in a select list. */
@@ -282,8 +295,7 @@ final class ExpressionAnalyzer {
     }
 
     private List<Expr> conditions(List<Node> terms, String place) {
-        return until(
-                terms, value -> Objects.equals(value, place.equals("OR")), term -> condition(analyze(term), place));
+        return until(terms, value -> Objects.equals(value, place.equals("OR")), term -> term(analyze(term), place));
     }
 
     private Expr numeral(String digits) {
@@ -363,12 +375,17 @@ final class ExpressionAnalyzer {
                         .toList());
     }
 
-    private Expr subscript(Expr container, Expr index) {
+    private Expr subscript(Node.Subscript subscript) {
+        Expr container = analyze(subscript.array());
+        Expr index = analyze(subscript.index());
         if (container.type().is(Kind.JSONB)) {
             return functions.inline("$1 #> ARRAY[$2::text]", List.of(container, index));
         } else if (container.type().is(Kind.NAME) && Expr.integer(0).equals(index)) {
             // A name is an array of bytes, and pg_dump looks at the first.
             return functions.inline("$1::text::\"char\"", List.of(container));
+        } else if (subscript.array() instanceof Node.Subscript
+                && !container.type().is(Kind.ARRAY)) {
+            throw PgException.unsupported("an array of several dimensions");
         } else if (!container.type().is(Kind.ARRAY)) {
             throw new PgException(
                     SqlState.DATATYPE_MISMATCH,

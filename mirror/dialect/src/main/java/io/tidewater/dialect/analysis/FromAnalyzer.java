@@ -303,7 +303,7 @@ final class FromAnalyzer {
                         expressions.condition(expressions.perRow(condition, "JOIN conditions"), "JOIN/ON")));
                 yield both.columns();
             }
-            case Source.Using(List<String> names) -> merge(join.type(), left.names(), right.names(), names, on);
+            case Source.Using(List<String> names, var _) -> merge(join.type(), left.names(), right.names(), names, on);
             case Source.Natural _ -> {
                 analysis.excluded.checkNaturalJoin(both);
                 List<String> names = left.names().columns().stream()
@@ -320,6 +320,9 @@ final class FromAnalyzer {
                 : written;
         FromNamespace tables = (plan.keepsRight() ? left.names().padded() : left.names())
                 .plus(plan.keepsLeft() ? right.names().padded() : right.names());
+        if (join.condition() instanceof Source.Using(List<String> names, String alias) && alias != null) {
+            tables = tables.plus(FromNamespace.of(alias, columns.subList(0, names.size())));
+        }
         return left.joined(right, plan, new FromNamespace(tables.tables(), columns));
     }
 

@@ -21,9 +21,9 @@ import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Analyzes operators and tests, on single values and on rows of them. */
@@ -47,9 +47,10 @@ final class PredicateAnalyzer {
         }
         List<Expr> values = expressions.all(operands);
         try {
-            return values.size() == 2
+            Expr result = values.size() == 2
                     ? apply(operator.symbol(), values.getFirst(), values.getLast())
                     : functions.call(operator.symbol(), values.getFirst());
+            return expressions.keepingRows(operator.symbol(), values, result);
         } catch (PgException e) {
             throw e.at(operator.offset());
         }
@@ -64,19 +65,28 @@ final class PredicateAnalyzer {
         if (!(test.value() instanceof Node.Row) && values.getFirst().type().is(Kind.RECORD)) {
             values = Core.fields(values.getFirst());
         }
+        if (values.stream().anyMatch(Core::returnsSet)
+                && values.stream()
+                        .anyMatch(value -> value instanceof Expr.Constant && value.isNull() == test.negated())) {
+            // PostgreSQL lets a constant field decide before it looks for sets.
+            return Core.not(Core.TRUE);
+        }
         return Core.and(values.stream()
-                // Whether a parameter is null says nothing about its type.
-                .map(value -> Core.isNull(
-                        value instanceof Expr.Parameter(int index, var _)
-                                ? new Expr.Parameter(index, SqlType.TEXT)
-                                : Decimals.value(value)))
+                .map(PredicateAnalyzer::isNull)
                 .map(isNull -> test.negated() ? Core.not(isNull) : isNull)
                 .toList());
     }
 
+    /** Whether a parameter is null says nothing about its type. */
+    private static Expr isNull(Expr value) {
+        return Core.isNull(
+                value instanceof Expr.Parameter(int index, var _)
+                        ? new Expr.Parameter(index, SqlType.TEXT)
+                        : Decimals.value(value));
+    }
+
     Expr isTruth(Node.IsTruth test) {
-        Expr value =
-                expressions.condition(expressions.analyze(test.value()), "IS " + (test.truth() ? "TRUE" : "FALSE"));
+        Expr value = expressions.term(expressions.analyze(test.value()), "IS " + (test.truth() ? "TRUE" : "FALSE"));
         return Core.not(Comparisons.isDistinct(functions, value, new Expr.Constant(test.truth(), SqlType.BOOL)));
     }
 
@@ -98,12 +108,12 @@ final class PredicateAnalyzer {
         }
         List<Expr> value = row(test.value());
         if (!(test.value() instanceof Node.Row)) {
-
-            return Comparisons.among(
+            Expr among = Comparisons.among(
                     functions,
                     test.list().size() > 1 ? Choices.once(value.getFirst()) : value.getFirst(),
                     expressions.all(test.list()),
                     expressions::planned);
+            return test.list().size() > 1 ? among : expressions.term(among, "IN");
         }
         return Core.or(test.list().stream()
                 .map(candidate -> apply("=", value, row(candidate)))
@@ -127,7 +137,7 @@ final class PredicateAnalyzer {
                             && value.size() == 1
                             && (!value.getFirst().type().is(Kind.ARRAY) || comparison.get() == Comparison.EQUAL)
                     ? anyRow(value.getFirst(), comparison.get(), query)
-                    : anyRow(query, decisive);
+                    : anyRow(query, decisive, comparison.isPresent() ? value : List.of());
         } else {
             Expr array = array(value.getFirst(), expressions.analyze(test.set()), comparison.isPresent());
             any = comparison.equals(Optional.of(Comparison.EQUAL)) && value.size() == 1
@@ -158,19 +168,33 @@ final class PredicateAnalyzer {
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
     }
 
-    /** The general form, for rows and for other operators. The engine's own gets rows with nulls wrong. */
-    private Expr anyRow(Query query, Function<List<Expr>, Expr> test) {
-        Function<UnaryOperator<Expr>, Expr> exists = outcome -> {
+    /**
+     * The general form, for rows and for other operators. The engine's own gets rows with nulls wrong.
+     *
+     * @param compared if the test is a comparison, its left side. It is then unknown only beside a null, so the other rows need
+     *     not be paired.
+     */
+    private Expr anyRow(Query query, Function<List<Expr>, Expr> test, List<Expr> compared) {
+        Function<BiFunction<Expr, List<Expr>, List<Expr>>, Expr> exists = conditions -> {
             Input rows = expressions.rows(query).asInput(functions);
-            Expr holds = test.apply(
-                    rows.names().columns().stream().map(NamedValue::value).toList());
+            List<Expr> row =
+                    rows.names().columns().stream().map(NamedValue::value).toList();
+            Expr holds = test.apply(row);
             refuseAggregates(holds);
             return Expr.Subquery.of(
-                    Form.EXISTS,
-                    Plan.Select.of(rows.plan(), Core.conjuncts(outcome.apply(Choices.once(holds))), List.of()));
+                    Form.EXISTS, Plan.Select.of(rows.plan(), conditions.apply(Choices.once(holds), row), List.of()));
         };
-        return Call.of(
-                Core.TRUE_OR_UNKNOWN, SqlType.BOOL, exists.apply(UnaryOperator.identity()), exists.apply(Core::isNull));
+        Expr found = exists.apply((holds, _) -> Core.conjuncts(holds));
+        Expr unknown = compared.isEmpty()
+                ? exists.apply((holds, _) -> List.of(Core.isNull(holds)))
+                : Core.or(List.of(
+                        exists.apply((holds, _) -> List.of(hasNull(compared), Core.isNull(holds))),
+                        exists.apply((holds, row) -> List.of(hasNull(row), Core.isNull(holds)))));
+        return Call.of(Core.TRUE_OR_UNKNOWN, SqlType.BOOL, found, unknown);
+    }
+
+    private static Expr hasNull(List<Expr> fields) {
+        return Core.or(fields.stream().map(PredicateAnalyzer::isNull).toList());
     }
 
     /** Compares a row with that of a subquery, which is unknown if that has none. */
@@ -203,6 +227,7 @@ final class PredicateAnalyzer {
         if (each.size() == 1) {
             return each.getFirst();
         }
+        each.forEach(test -> expressions.term(test, "a comparison of rows"));
         Comparison comparison =
                 Comparison.of(symbol).orElseThrow(() -> PgException.unsupported("operator " + symbol + " on rows"));
         if (!comparison.needsOrder()) {

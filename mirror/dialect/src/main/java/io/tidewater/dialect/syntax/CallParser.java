@@ -1,5 +1,6 @@
 package io.tidewater.dialect.syntax;
 
+import com.google.common.base.Ascii;
 import io.tidewater.dialect.syntax.Node.Frame;
 import io.tidewater.dialect.syntax.Node.FrameBound;
 import io.tidewater.dialect.syntax.Node.FrameBound.Side;
@@ -24,13 +25,23 @@ final class CallParser {
         return parser.in;
     }
 
-    Node call(String name, int offset) {
+    /** @param keyword whether the name was written bare, so that SQL's own syntax for it applies */
+    Node call(String name, boolean keyword, int offset) {
         return switch (name) {
-            case "extract" -> parser.inParentheses(() -> extract(offset));
-            case "position" -> parser.inParentheses(() -> position(offset));
+            case "extract" -> keyword ? parser.inParentheses(() -> extract(offset)) : ordinary(name, offset);
+            case "position" -> keyword ? parser.inParentheses(() -> position(offset)) : ordinary(name, offset);
             case "substring" -> parser.inParentheses(() -> substring(offset));
             case "overlay" -> parser.inParentheses(() -> overlay(offset));
-            case "normalize" -> throw in().unsupported("NORMALIZE");
+            case "normalize",
+                    "treat",
+                    "xmlelement",
+                    "xmlexists",
+                    "xmlforest",
+                    "xmlparse",
+                    "xmlpi",
+                    "xmlroot",
+                    "xmlserialize",
+                    "xmltable" -> throw in().unsupported(Ascii.toUpperCase(name));
             case "trim" -> parser.inParentheses(() -> trim(offset));
             default -> ordinary(name, offset);
         };

@@ -12,7 +12,21 @@ import java.util.stream.Stream;
 /** Parses what operators apply to: literals, names, calls and bracketed forms, with their postfixes. */
 final class OperandParser {
     private static final Set<String> TYPES_OF_SEVERAL_WORDS =
-            Set.of("double", "character", "char", "timestamp", "time");
+            Set.of("bit", "double", "character", "char", "nchar", "national", "timestamp", "time");
+
+    /** The functions that are called without parentheses. */
+    static final Set<String> BARE_FUNCTIONS = Set.of(
+            "current_timestamp",
+            "localtimestamp",
+            "localtime",
+            "current_time",
+            "current_date",
+            "current_user",
+            "current_role",
+            "session_user",
+            "user",
+            "current_catalog",
+            "current_schema");
 
     private final Parser parser;
 
@@ -61,7 +75,7 @@ final class OperandParser {
             case PARAMETER -> new Node.Parameter(Integer.parseInt(in().next().text()) - 1);
             case BIT_STRING -> throw in().unsupported("a bit string");
             case WORD -> word();
-            case QUOTED_IDENTIFIER -> nameOrCall();
+            case QUOTED_IDENTIFIER -> typedLiteral().orElseGet(this::nameOrCall);
             case SYMBOL, END -> parser.inParentheses(this::bracketed);
         };
     }
@@ -91,14 +105,13 @@ final class OperandParser {
                 bracket
                         ? Node.Call.of(word, offset, parser.<Node>inParentheses(parser::expression))
                         : Node.Call.of(word, offset);
-            case "current_date",
-                    "current_user",
-                    "current_role",
-                    "session_user",
-                    "user",
-                    "current_catalog",
-                    "current_schema" -> bracket ? null : Node.Call.of(word, offset);
-            default -> null;
+            case "collation" -> {
+                if (in().peekKeyword("for")) {
+                    throw in().unsupported("COLLATION FOR");
+                }
+                yield null;
+            }
+            default -> BARE_FUNCTIONS.contains(word) && !bracket ? Node.Call.of(word, offset) : null;
         };
         if (special != null) {
             return special;
@@ -111,11 +124,16 @@ final class OperandParser {
     private Optional<Node> typedLiteral() {
         Token next = in().peek(1);
         boolean severalWords = TYPES_OF_SEVERAL_WORDS.contains(in().peek().text());
+        int modifiersEnd = in().peek(3).isSymbol(",") ? 5 : 3;
         boolean possible = next.kind() == Token.Kind.STRING
                 || (severalWords && next.kind() == Token.Kind.WORD)
+                || (next.isSymbol(".")
+                        && in().peek(2).isIdentifier()
+                        && in().peek(3).kind() == Token.Kind.STRING)
                 || (next.isSymbol("(")
-                        && in().peek(3).isSymbol(")")
-                        && (severalWords || in().peek(4).kind() == Token.Kind.STRING));
+                        && in().peek(2).kind() == Token.Kind.INTEGER
+                        && in().peek(modifiersEnd).isSymbol(")")
+                        && (severalWords || in().peek(modifiersEnd + 1).kind() == Token.Kind.STRING));
         if (!possible || !in().peekName()) {
             return Optional.empty();
         }
@@ -125,11 +143,12 @@ final class OperandParser {
             in().reset(start);
             return Optional.empty();
         }
+        boolean unsized = type.name().equals("bpchar") && !in().peek(-1).isSymbol(")");
         var text = new Node.Text(in().expectString());
         // Here a bare char has any length, and not 1.
         return Optional.of(new Node.Cast(
                 text,
-                next.kind() != Token.Kind.STRING
+                next.kind() != Token.Kind.STRING && !unsized
                         ? type
                         : TypeName.of(
                                 type.name(),
@@ -168,6 +187,7 @@ final class OperandParser {
 
     private Node nameOrCall() {
         int offset = parser.offset();
+        boolean keyword = in().peek().kind() == Token.Kind.WORD && in().peek(1).isSymbol("(");
         boolean reservedFunction = Stream.of("left", "right", "current_schema").anyMatch(in()::peekKeyword)
                 && in().peek(1).isSymbol("(");
         List<String> parts =
@@ -186,6 +206,6 @@ final class OperandParser {
                 && !Set.of("coalesce", "nullif", "greatest", "least").contains(parts.getLast())) {
             parts.removeFirst();
         }
-        return parser.calls.call(String.join(".", parts), offset);
+        return parser.calls.call(String.join(".", parts), keyword, offset);
     }
 }

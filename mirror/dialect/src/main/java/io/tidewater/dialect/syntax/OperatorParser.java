@@ -79,13 +79,13 @@ final class OperatorParser {
         if (in().acceptKeyword("not")) {
             return new Node.Not(atLeast(Level.NOT));
         }
-        Level level = in().peek().kind() == Token.Kind.SYMBOL ? peekLevel() : null;
+        Level level = in().peek().kind() == Token.Kind.SYMBOL || in().peekKeyword("operator") ? peekLevel() : null;
         if (level != Level.SUM && level != Level.OTHER) {
             return parser.operands.operand();
         }
-        String symbol = in().next().text();
+        String symbol = symbol();
         Node operand = atLeast(level == Level.SUM ? Level.SIGN : Level.SUM);
-        if (symbol.equals("-") && operand instanceof Node.Numeral(String digits)) {
+        if (level == Level.SUM && symbol.equals("-") && operand instanceof Node.Numeral(String digits)) {
             return new Node.Numeral(digits.startsWith("-") ? digits.substring(1) : "-" + digits);
         }
         return new Node.Operator(symbol, List.of(operand), offset);

@@ -41,7 +41,8 @@ public sealed interface Source {
 
     record On(Node condition) implements Condition {}
 
-    record Using(List<String> columns) implements Condition {}
+    /** @param alias a name for just these columns */
+    record Using(List<String> columns, @Nullable String alias) implements Condition {}
 
     record Natural() implements Condition {}
 }

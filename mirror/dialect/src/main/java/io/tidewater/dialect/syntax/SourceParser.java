@@ -65,7 +65,8 @@ final class SourceParser {
 
     private Source.Condition condition() {
         if (in().acceptKeyword("using")) {
-            return new Source.Using(in().parenthesized(in()::expectName));
+            return new Source.Using(
+                    in().parenthesized(in()::expectName), in().acceptKeyword("as") ? in().expectName() : null);
         }
         in().expectKeyword("on");
         return new Source.On(parser.expression());
@@ -87,16 +88,20 @@ final class SourceParser {
         if (in().peekKeyword("rows") && in().peek(1).isKeyword("from")) {
             throw in().unsupported("ROWS FROM");
         }
-        boolean isCall = in().peek(1).isSymbol("(")
+        boolean isCall = (in().peek(1).isSymbol("(") && !in().peekKeyword("only"))
                 || (in().peek(1).isSymbol(".") && in().peek(3).isSymbol("("));
-        if (isCall || in().peekKeyword("current_user") || in().peekKeyword("current_schema")) {
-            return new Source.Function(parser.operands.operand(), in().acceptKeywords("with", "ordinality"), alias());
+        if (isCall || OperandParser.BARE_FUNCTIONS.stream().anyMatch(in()::peekKeyword)) {
+            Node call = parser.operands.operand();
+            boolean ordinality = in().acceptKeywords("with", "ordinality");
+            boolean unnamed = call instanceof Node.Call && in().peek(1).isSymbol("(") && in().acceptKeyword("as");
+            return new Source.Function(call, ordinality, unnamed ? definitions(((Node.Call) call).name()) : alias());
         }
         return table();
     }
 
     private Source table() {
         boolean only = in().acceptKeyword("only");
+        boolean bracketed = only && in().acceptSymbol("(");
         int offset = parser.offset();
         String schema = null;
         String name = in().expectName();
@@ -109,6 +114,11 @@ final class SourceParser {
             database = schema;
             schema = name;
             name = in().expectIdentifier();
+        }
+        if (bracketed) {
+            in().expectSymbol(")");
+        } else if (!only) {
+            in().acceptSymbol("*");
         }
         var table = new Source.Table(database, schema, name, only, alias(), offset);
         if (!in().acceptKeyword("tablesample")) {
@@ -128,7 +138,18 @@ final class SourceParser {
         if (!in().acceptKeyword("as") && !in().peekName()) {
             return null;
         }
-        String name = in().expectName();
+        return withColumns(in().expectName());
+    }
+
+    private Source.Alias definitions(String function) {
+        Source.Alias alias = withColumns(function);
+        if (alias.types().isEmpty()) {
+            throw in().syntaxError();
+        }
+        return alias;
+    }
+
+    private Source.Alias withColumns(String name) {
         List<TypeName> types = new ArrayList<>();
         List<String> columns = !in().peekSymbol("(")
                 ? List.of()
@@ -136,6 +157,9 @@ final class SourceParser {
                     String column = in().expectName();
                     if (in().peek().isIdentifier()) {
                         types.add(TypeName.parse(in()));
+                        if (in().peekKeyword("collate")) {
+                            throw in().unsupported("COLLATE in a column definition list");
+                        }
                     }
                     return column;
                 });

@@ -9,9 +9,11 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Splits SQL into tokens as PostgreSQL does with {@code standard_conforming_strings} on. */
 public final class Lexer {
+    private static final Pattern OWN_ESCAPE = Pattern.compile("\\s*+uescape\\s*+'", Pattern.CASE_INSENSITIVE);
     /** Parsed, a token takes over a hundred bytes, so a statement that fits a message could exhaust the heap. */
     private static final int MAX_TOKENS = 2_000_000;
 
@@ -147,6 +149,9 @@ public final class Lexer {
         if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
             at += 2;
             Token raw = quoted(start, false);
+            if (OWN_ESCAPE.matcher(sql).region(at, sql.length()).lookingAt()) {
+                throw PgException.unsupported("UESCAPE").at(at);
+            }
             return token(raw.kind(), Escapes.unicode(raw.text(), start), start);
         }
         while (startsWord(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {

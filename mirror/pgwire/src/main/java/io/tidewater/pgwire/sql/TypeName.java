@@ -86,6 +86,10 @@ public record TypeName(
             case "dec", "decimal" -> "numeric";
             case "double" -> tokens.acceptKeyword("precision") ? "float8" : word;
             case "char", "character", "nchar" -> tokens.acceptKeyword("varying") ? "varchar" : "bpchar";
+            case "national" ->
+                tokens.acceptKeyword("character") || tokens.acceptKeyword("char")
+                        ? standardName("nchar", tokens)
+                        : word;
             case "bit" -> tokens.acceptKeyword("varying") ? "varbit" : word;
             default -> word;
         };

@@ -277,3 +277,10 @@ SELECT extract(epoch FROM (id::text::int * 1.0::float8 + length(id::text)) * int
 SELECT (interval '1 microsecond' * (-9223372036854775807 - id))::time FROM pairs WHERE id = 1
 SELECT 'q' ~ '()*\1', 'aa' ~ '^(a*)+\1$'
 SELECT timestamptz '2024-07-01 12:00Z' AT TIME ZONE 'CET-1CEST'
+SELECT xmlelement(NAME a)
+SELECT * FROM xmltable('/a' PASSING '<a/>' COLUMNS x int)
+SELECT COLLATION FOR (name) FROM customers
+SELECT treat(1 AS int)
+SELECT U&'d!0061t' UESCAPE '!'
+SELECT * FROM json_to_record('{"a": "x"}') AS t(a text COLLATE "C")
+SELECT (ARRAY[id])[1][1] FROM pairs

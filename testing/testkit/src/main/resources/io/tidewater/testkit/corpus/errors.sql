@@ -120,3 +120,12 @@ SELECT (SELECT max(o.id)) FROM pairs o GROUP BY 1
 SELECT a IS NOT NULL FROM pairs GROUP BY ROLLUP (a IS NULL)
 SELECT (a, b) = (SELECT a, b FROM pairs) FROM pairs
 SELECT id IN (1::real, 8.25e80) FROM pairs WHERE id = 1
+SELECT true OR generate_series(1, 3) > 1
+SELECT NOT generate_series(1, 3) > 1
+SELECT (generate_series(1, 3) > 1) IS TRUE
+SELECT generate_series(1, 3) BETWEEN 1 AND 2
+SELECT (generate_series(1, 3), 1) = (1, 1)
+SELECT generate_series(1, 3) IN (1)
+SELECT coalesce(1, generate_series(1, 3))
+SELECT u.a FROM pairs JOIN orders USING (id) AS u
+SELECT 1 FROM pairs JOIN orders USING (id) AS pairs

@@ -128,3 +128,18 @@ SELECT lead((ARRAY[sku])[NULL::int:], 1, ARRAY['x']) OVER (ORDER BY id), lag(str
 
 -- A deep subquery within a correlated one
 SELECT id, (SELECT max(id) FROM pairs p WHERE p.id = (SELECT max(id) FROM pairs q WHERE q.a = o.a AND q.id >= (SELECT min(id) FROM pairs r WHERE r.id <= q.id AND q.b = ALL (SELECT b FROM pairs WHERE id = 1)))) FROM pairs o
+SELECT generate_series(1, 3) + NULL
+SELECT generate_series(1, 3) + NULL + 1, generate_series(1, 2), generate_series(1, 4) = nullif(1, 1)
+SELECT unnest(ARRAY['a', 'b']) || (id || NULL), left(unnest(ARRAY['a', 'b']), NULL) FROM pairs
+SELECT generate_series(1, 3) + count(*) * NULL FROM pairs
+SELECT ARRAY[generate_series(1, 2)] || NULL::int[], greatest(generate_series(1, 3), NULL), concat(generate_series(1, 4), NULL)
+SELECT (generate_series(1, 2), 1) IS NULL, (generate_series(1, 2), NULL) IS NOT NULL
+SELECT id, (a, b) NOT IN (SELECT b, a FROM pairs), (a, b) IN (SELECT a, b FROM pairs WHERE id > 2), (a, b) < ALL (SELECT b, a FROM pairs WHERE id < 3) FROM pairs
+SELECT var_samp(1e-200::float8 * sign(g))::text FROM generate_series(1, 50) g, generate_series(1, 50) h
+SELECT u.*, u.id + 1, to_jsonb(u) FROM pairs LEFT JOIN orders USING (id) AS u
+SELECT u.id, count(*) FROM pairs p FULL JOIN pairs q USING (id, a) AS u GROUP BY u.id
+SELECT count(*) FROM ONLY (pairs) p, pairs * q
+SELECT * FROM json_to_record('{"a": 1}') AS (a int), jsonb_to_recordset('[{"b": "x"}]') AS (b text)
+SELECT count(*) FROM current_date d, localtimestamp
+SELECT OPERATOR(pg_catalog.-) 3 + 1, pg_catalog.int4 '1', numeric(3, 1) '1.25', "varchar"(2) 'abc', national character 'a ', national char varying(2) 'abc'
+SELECT pg_catalog.extract('year', date '2024-01-01'), pg_catalog.position('ab', 'b'), "position"('ab', 'b')

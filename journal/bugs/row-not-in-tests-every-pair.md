@@ -1,0 +1,13 @@
+# A row NOT IN a subquery tested every pair of rows
+
+**Found by** a tester (a model) who read the fix of [S9](s9-queries-without-end.md).
+
+**How it showed.** `(id, k) NOT IN (SELECT id, k …)` took 10 s for 300,000 rows against 50,000, and the time grew with their product. So did `IN` in a select list.
+
+**Cause.** To tell unknown from false, a second subquery looked for a pair whose comparison is null. The engine cannot hash that.
+
+**Fix.** A comparison is unknown only beside a null. So one subquery pairs the outer rows that have a null, and another the inner ones.
+
+**Test.** `DifferentialTest.aRowIsLookedUpInASubqueryEvenWhereUnknownCounts`, with a million rows on each side. Before, it had not ended when its run was stopped after 400 s.
+
+**Cost.** The subquery is translated three times, and no longer twice. Rows with a null still meet every row of the other side.

@@ -1,0 +1,16 @@
+# More valid SQL was called a syntax error
+
+**Found by** a tester (a model) who read the fix of [P8](p8-valid-sql-blamed.md), and wrote about 100 queries from PostgreSQL's grammar.
+
+**Cause.** The parser lacked these forms, and gave `42601` for them, or `42804` for the subscripts.
+
+| form | now |
+|---|---|
+| `JOIN … USING (id) AS u`; `json_to_record(…) AS (a int)`; `ONLY (t)`; `t *`; `FROM current_date` | Answered. |
+| `numeric(3, 1) '1.25'`, `public.stage 'won'`, `"varchar"(2) 'abc'`, `national character 'a'` | Answered. |
+| A prefix `OPERATOR(pg_catalog.-)`; `pg_catalog.extract(a, b)` and `pg_catalog.position(a, b)` | Answered. |
+| The XML forms, `COLLATION FOR`, `TREAT`, `UESCAPE`, `COLLATE` in a column definition list, `a[1][1]` | `0A000`. |
+
+**Tests.** `corpus/mended.sql`, `corpus/errors.sql` and `corpus/corners.sql`. Their new lines of the first two failed before.
+
+**Left.** `t.f`, as another way to write `f(t)`, gets `42703`. A catalog that the mirror lacks, such as `pg_timezone_names`, gets `42P01`.
