@@ -109,7 +109,7 @@ final class Follower {
         Streams.forEachPair(heads.stream(), tails.stream(), (head, tail) -> head.ifPresent(tail::add));
     }
 
-    private List<Chain> chains() {
+    List<Chain> chains() {
         return List.of(
                 Metalog.chain(store, environment, mirror), new VersionReader(environment, store, mirror).chain());
     }

@@ -2,6 +2,7 @@ package io.tidewater.query.follow;
 
 import io.tidewater.base.NodeReport;
 import io.tidewater.scan.ReadException;
+import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.util.List;
@@ -42,6 +43,16 @@ public interface Mirror {
     /** For preparing answers ahead. None of it has been confirmed, so only a read at the same position may use them. */
     default Outlook outlook(Database database) {
         return new Outlook(List.of(), List.of(), new CompletableFuture<>());
+    }
+
+    /** They cover every snapshot that it has given since it last loaded the logs. Empty while it loads them. */
+    default Optional<LogHeads> heads() {
+        return Optional.empty();
+    }
+
+    /** See {@link LogHeads#ledTo}. */
+    default boolean descendsFrom(LogHeads heads) {
+        return false;
     }
 
     /** Runs splits through this node's caches. Empty while the node starts. */

@@ -22,6 +22,7 @@ import io.tidewater.query.agree.Note;
 import io.tidewater.query.agree.PeerPort;
 import io.tidewater.query.agree.Peers;
 import io.tidewater.query.follow.HeadCheck.NoAnswerException;
+import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
@@ -229,6 +230,16 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         return follower.timeline()
                 .map(timeline -> timeline.outlook(database))
                 .orElseGet(() -> Mirror.super.outlook(database));
+    }
+
+    @Override
+    public Optional<LogHeads> heads() {
+        return follower.timeline().map(Timeline::heads).map(LogHeads::of);
+    }
+
+    @Override
+    public boolean descendsFrom(LogHeads heads) {
+        return heads.ledTo(follower.chains());
     }
 
     @Override

@@ -7,6 +7,8 @@ import io.tidewater.base.Work;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
+import io.tidewater.query.follow.Mirror;
+import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -49,6 +51,7 @@ final class Checkpoints {
     record Name(String key, long millis, boolean whole, long bytes) {}
 
     private final ObjectStore store;
+    private final Mirror mirror;
     private final Environment environment;
     private final Recurring query;
     private final long periodMillis;
@@ -61,8 +64,9 @@ final class Checkpoints {
     private @Nullable Position written;
     private long writtenPeriod;
 
-    Checkpoints(ObjectStore store, Environment environment, Recurring query, Duration period) {
+    Checkpoints(ObjectStore store, Mirror mirror, Environment environment, Recurring query, Duration period) {
         this.store = store;
+        this.mirror = mirror;
         this.environment = environment;
         this.query = query;
         periodMillis = period.toMillis();
@@ -82,12 +86,13 @@ final class Checkpoints {
                 && Math.abs(environment.now().toEpochMilli() - name.millis) < PERIODS_OF_SILENCE * periodMillis;
     }
 
-    /** It is offered only once. Empty if it has gone. */
+    /** It is offered only once. Empty if it has gone, or is of a history that the logs do not hold, as after a restore. */
     Optional<ByteInput> take(Name name) {
         spent.add(name.key);
         Work.charge(name.bytes);
         return Retries.call(environment, () -> store.get(name.key))
-                .map(bytes -> ByteInput.ofChecksummed("The checkpoint " + name.key, bytes));
+                .map(bytes -> ByteInput.ofChecksummed("The checkpoint " + name.key, bytes))
+                .filter(in -> mirror.descendsFrom(LogHeads.read(in)));
     }
 
     /** Announces a build by its empty start. False if another node has just done so. */
@@ -135,7 +140,14 @@ final class Checkpoints {
     }
 
     private boolean write(Name name, TotalsState state, Snapshot at) {
+        Optional<LogHeads> heads = mirror.heads();
+        // Asked second, so that the logs cannot have been loaded anew between the snapshot and those heads.
+        if (heads.isEmpty()
+                || mirror.latest(query.database()).filter(query::holdsAt).isEmpty()) {
+            return false;
+        }
         var out = new ByteOutput();
+        heads.get().write(out);
         StoredTables.write(out, at, query.read());
         TotalsCodec.write(out, state);
         byte[] bytes = out.toChecksummedBytes();

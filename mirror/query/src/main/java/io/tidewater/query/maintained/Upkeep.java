@@ -83,7 +83,7 @@ final class Upkeep implements Allowance {
         lookedNanos = environment.nanoTime();
         floor = reach.floor();
         checkpoints = isLong && query.canBeStored()
-                ? new Checkpoints(node.store, environment, query, builds().checkpointPeriod())
+                ? new Checkpoints(node.store, mirror, environment, query, builds().checkpointPeriod())
                 : null;
     }
 

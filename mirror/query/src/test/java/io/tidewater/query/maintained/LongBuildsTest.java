@@ -195,6 +195,24 @@ class LongBuildsTest {
         compareUntilHit(node(follower, BUILDING), BY_ACCOUNT, List.of(3));
     }
 
+    /** A backup takes time, so it can hold a checkpoint that is newer than its logs. */
+    @Test
+    void aCheckpointOfCommitsThatARestoreLostIsPassedOver() throws SQLException {
+        start(0);
+        history.putOrder(1000, 3, 1);
+        follower.step();
+        Node first = node(follower, BUILDING);
+        compareUntilHit(first, BY_ACCOUNT, List.of(3));
+        Eventually.until("it is stored", () -> !stored("whole").isEmpty());
+        first.node.shapes.close();
+
+        start(0);
+        history.putOrder(1000, 4, 1);
+        follower.step();
+
+        compareUntilHit(node(follower, BUILDING), BY_ACCOUNT, List.of(3));
+    }
+
     @Test
     void aShapeKeepsOnlyItsNewestCheckpoints() throws SQLException {
         start(0);
