@@ -2,17 +2,21 @@ package io.tidewater.catalog;
 
 import com.google.common.primitives.Ints;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 
 /** A share of the heap, from which requests take bytes before they allocate them. */
 final class Allowance {
     private final int capacity;
     private final Semaphore free;
+    private final LongConsumer lender;
 
     /** Bytes that return when it is closed. */
     final class Held implements AutoCloseable {
         private final int bytes;
+        private final long lentBytes;
 
-        private Held(int bytes) {
+        private Held(int bytes, long lentBytes) {
+            this.lentBytes = lentBytes;
             this.bytes = bytes;
         }
 
@@ -22,11 +26,14 @@ final class Allowance {
 
         @Override
         public void close() {
+            lender.accept(-lentBytes);
             free.release(bytes);
         }
     }
 
-    Allowance(long bytes) {
+    /** @param lender makes room in the heap for so many bytes, and gets their negative once they are free again */
+    Allowance(long bytes, LongConsumer lender) {
+        this.lender = lender;
         capacity = Ints.saturatedCast(bytes);
         free = new Semaphore(capacity, true);
     }
@@ -39,7 +46,8 @@ final class Allowance {
     Held take(long bytes) {
         int taken = (int) Math.min(bytes, capacity);
         free.acquireUninterruptibly(taken);
-        return new Held(taken);
+        lender.accept(bytes);
+        return new Held(taken, bytes);
     }
 
     boolean isMostlyFree() {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,12 +34,17 @@ public final class CatalogServer {
     /** Runs on a server that is already bound, until that is stopped.
      *
      * @param applied the state that a read of the target tables would see now
+     * @param lender makes room in the node's heap: see {@link Allowance}
      */
     public static void start(
-            HttpServer server, NodeContext context, S3ObjectStore store, Supplier<MirrorState> applied) {
-        var visits = new Visits(
-                Visits.Patience.DEFAULT, new Allowance(Runtime.getRuntime().maxMemory() / 8));
-        start(server, context, store, store.readSigner(), applied, visits);
+            HttpServer server,
+            NodeContext context,
+            S3ObjectStore store,
+            Supplier<MirrorState> applied,
+            LongConsumer lender) {
+        long heap = Runtime.getRuntime().maxMemory();
+        var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(heap / 8, lender));
+        start(server, context, store, store.readSigner(), applied, visits, new Rewrites(heap, lender));
     }
 
     static void start(
@@ -47,8 +53,9 @@ public final class CatalogServer {
             ObjectStore store,
             ReadSigner signer,
             Supplier<MirrorState> applied,
-            Visits visits) {
-        var versions = new Versions(context, store, applied);
+            Visits visits,
+            Rewrites rewrites) {
+        var versions = new Versions(context, store, applied, rewrites);
         var readers = new Readers(context.config(), new AccessStore(store, context.environment()));
         var connections = new Connections(context, readers, versions);
         var rest = new RestApi(readers, versions, connections);

@@ -93,6 +93,8 @@ sealed interface Content {
     record Rewritten(int length, Supplier<byte[]> rewrite) implements Content {
         private static final Cache<Rewritten, byte[]> RECENT = Caffeine.newBuilder()
                 .executor(Runnable::run)
+                // The heap has no share for them.
+                .softValues()
                 .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
                 .weigher((Rewritten file, byte[] _) -> file.length)
                 .expireAfterAccess(Duration.ofMinutes(1))

@@ -3,6 +3,7 @@ package io.tidewater.catalog;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import java.net.HttpURLConnection;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Writes stored files again in memory, for all of a node's requests within one share of its heap. */
@@ -12,8 +13,8 @@ final class Rewrites {
 
     private final Allowance memory;
 
-    Rewrites(long heapBytes) {
-        memory = new Allowance(heapBytes / 4);
+    Rewrites(long heapBytes, LongConsumer lender) {
+        memory = new Allowance(heapBytes / 4, lender);
     }
 
     /** A file that needs up to half as much again as the share has it alone. */

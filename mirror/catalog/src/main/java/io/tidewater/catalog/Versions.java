@@ -75,7 +75,7 @@ final class Versions implements Connection.History {
     private final ObjectStore store;
     private final Supplier<MirrorState> applied;
     private final VersionReader reader;
-    private final Rewrites rewrites = new Rewrites(Runtime.getRuntime().maxMemory());
+    private final Rewrites rewrites;
     private final Duration retention;
     private final AtomicReference<Offered> offered = new AtomicReference<>();
     /** The query node's own states. Each shares with the next all that did not change. */
@@ -96,7 +96,8 @@ final class Versions implements Connection.History {
             .build();
 
     /** @param applied the state that a read of the target tables would see now */
-    Versions(NodeContext context, ObjectStore store, Supplier<MirrorState> applied) {
+    Versions(NodeContext context, ObjectStore store, Supplier<MirrorState> applied, Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.context = context;
         this.store = store;
         this.applied = applied;

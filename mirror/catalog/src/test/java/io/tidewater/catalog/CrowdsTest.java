@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,7 +94,7 @@ class CrowdsTest {
                 Optional.of(new Value.OfLong(Double.doubleToLongBits(Double.NaN))));
         var table =
                 new TableSchema(1, 2, "public", "t", List.of(COLUMNS.getFirst(), COLUMNS.getLast(), added), List.of(1));
-        var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(1));
+        var visits = new Visits(Visits.Patience.DEFAULT, new Allowance(1, _ -> {}));
         try (var catalog =
                 new TestCatalog(folder, Environment.SYSTEM, visits, table, Collections.nCopies(8, noise(1000)))) {
             var atOnce = new AtomicInteger();
@@ -118,11 +119,26 @@ class CrowdsTest {
         }
     }
 
+    @Test
+    void aRewriteBorrowsAllThatItNeedsFirstAndReturnsItThoughItFails() {
+        var lent = new AtomicLong();
+        long length = LARGE.bytes().length;
+        var rewrites = new Rewrites(24 * length, lent::addAndGet);
+
+        assertThatThrownBy(() -> rewrites.run(LARGE.storedAs("file"), () -> {
+                    assertThat(lent.get()).isGreaterThan(4 * length);
+                    throw new IllegalStateException("the store is away");
+                }))
+                .hasMessage("the store is away");
+
+        assertThat(lent).hasValue(0);
+    }
+
     private static IcebergTable derive(TestCatalog catalog, long heapBytes) throws IOException {
         return new TableDerivation(
                         Environment.SYSTEM,
                         catalog.store,
-                        new Rewrites(heapBytes),
+                        new Rewrites(heapBytes, _ -> {}),
                         catalog.state(),
                         new Relation(1, false),
                         false)
@@ -131,7 +147,11 @@ class CrowdsTest {
 
     private TestCatalog serving(Visits.Patience patience, long downloadBytes) throws IOException {
         return new TestCatalog(
-                folder, Environment.SYSTEM, new Visits(patience, new Allowance(downloadBytes)), TABLE, List.of(LARGE));
+                folder,
+                Environment.SYSTEM,
+                new Visits(patience, new Allowance(downloadBytes, _ -> {})),
+                TABLE,
+                List.of(LARGE));
     }
 
     private static long usedHeap() {

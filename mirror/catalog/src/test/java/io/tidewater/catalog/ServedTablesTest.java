@@ -103,7 +103,12 @@ class ServedTablesTest {
 
     private Content served(TestCatalog catalog) throws IOException {
         return new TableDerivation(
-                        clock, catalog.store, new Rewrites(1 << 30), catalog.state(), new Relation(1, false), false)
+                        clock,
+                        catalog.store,
+                        new Rewrites(1 << 30, _ -> {}),
+                        catalog.state(),
+                        new Relation(1, false),
+                        false)
                 .derive(new UUID(1, 1), "s3://bucket/t")
                 .files()
                 .get("s3://bucket/t/data/0.parquet");
@@ -111,7 +116,11 @@ class ServedTablesTest {
 
     private TestCatalog serving(EncodedFile file) throws IOException {
         return new TestCatalog(
-                folder, clock, new Visits(Visits.Patience.DEFAULT, new Allowance(1 << 20)), TABLE, List.of(file));
+                folder,
+                clock,
+                new Visits(Visits.Patience.DEFAULT, new Allowance(1 << 20, _ -> {})),
+                TABLE,
+                List.of(file));
     }
 
     private static List<String> names(TestCatalog.Loaded table) {

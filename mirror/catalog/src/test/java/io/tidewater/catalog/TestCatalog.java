@@ -104,7 +104,14 @@ final class TestCatalog implements AutoCloseable {
                             new Lineage(0, Segment.Kind.INSERTS, one, one, 0, 0))));
         }
         commit(0, changes);
-        CatalogServer.start(server, context, store, unusedBucket.readSigner(), () -> state, visits);
+        CatalogServer.start(
+                server,
+                context,
+                store,
+                unusedBucket.readSigner(),
+                () -> state,
+                visits,
+                new Rewrites(Runtime.getRuntime().maxMemory(), _ -> {}));
     }
 
     MirrorState state() {

@@ -103,6 +103,11 @@ public final class QueryNode implements Node {
         }
     }
 
+    /** Takes so much from its cache in memory, for other work in this process. A negative amount gives it back. */
+    public void lendHeap(long bytes) {
+        mirror.lendHeap(bytes);
+    }
+
     @Override
     public NodeReport report() {
         NodeReport report = mirror.report();

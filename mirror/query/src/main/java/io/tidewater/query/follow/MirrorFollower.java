@@ -22,6 +22,7 @@ import io.tidewater.query.agree.Note;
 import io.tidewater.query.agree.PeerPort;
 import io.tidewater.query.agree.Peers;
 import io.tidewater.query.follow.HeadCheck.NoAnswerException;
+import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.run.SplitRunner;
@@ -154,6 +155,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             loop("keep the query nodes' membership", this::keepMembership);
         }
         return this;
+    }
+
+    /** See {@link BoundedCache#lend}. */
+    public void lendHeap(long bytes) {
+        follower.storage().memory().lend(bytes);
     }
 
     public Note answer(Note request) {

@@ -44,6 +44,7 @@ public final class BoundedCache {
     private final Queue recents = new Queue();
     private final Queue others = new Queue();
     private long loads;
+    private long lentBytes;
 
     public BoundedCache(long capacityBytes, Environment environment) {
         this(capacityBytes, capacityBytes / 4, environment);
@@ -82,16 +83,27 @@ public final class BoundedCache {
         return loads;
     }
 
+    /** Makes do with so much less, down to an eighth of its capacity, until the negative of that is lent. */
+    public void lend(long bytes) {
+        List<Weighed> victims;
+        synchronized (this) {
+            lentBytes += bytes;
+            victims = makeRoom();
+        }
+        victims.forEach(Weighed::evicted);
+    }
+
     private List<Weighed> makeRoom() {
         List<Weighed> victims = new ArrayList<>();
-        for (int chances = recents.slots.size() + others.slots.size(); usedBytes() > capacityBytes; ) {
+        long room = Math.max(capacityBytes - lentBytes, capacityBytes / 8);
+        for (int chances = recents.slots.size() + others.slots.size(); usedBytes() > room; ) {
             if (!recents.slots.isEmpty() && !recents.slots.getFirst().recent.getAsBoolean()) {
                 Slot<?> aged = recents.slots.getFirst();
                 aged.leaveQueue();
                 aged.join(others);
                 continue;
             }
-            Queue from = others.bytes > othersBytes ? others : recents;
+            Queue from = others.bytes > othersBytes || recents.slots.isEmpty() ? others : recents;
             Slot<?> oldest = from.slots.getFirst();
             if (oldest.used && chances-- > 0) {
                 oldest.used = false;

@@ -51,7 +51,8 @@ final class LeftBlocks {
 
     /** The history that they are from, if it led to these logs. Otherwise, and when asked again, it deletes them. */
     Optional<UUID> keepIfFrom(List<Chain> logs) {
-        Optional<UUID> history = provenance.filter(known -> known.heads().ledTo(logs)).map(Provenance::history);
+        Optional<UUID> history =
+                provenance.filter(known -> known.heads().ledTo(logs)).map(Provenance::history);
         provenance = Optional.empty();
         if (history.isEmpty()) {
             byFile.values().forEach(slots -> slots.forEach(Slot::clear));

@@ -28,8 +28,7 @@ record Provenance(UUID history, long lastSerial, LogHeads heads) {
     static Optional<Provenance> read(Path directory) {
         try {
             ByteInput in = ByteInput.ofChecksummed(FILE, Files.readAllBytes(directory.resolve(FILE)));
-            return Optional.of(new Provenance(
-                    LogHeads.readId(in), in.readVarLong(), LogHeads.read(in)));
+            return Optional.of(new Provenance(LogHeads.readId(in), in.readVarLong(), LogHeads.read(in)));
         } catch (IOException | CorruptDataException _) {
             return Optional.empty();
         }
