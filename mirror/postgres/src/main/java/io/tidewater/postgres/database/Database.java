@@ -30,6 +30,9 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
             SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
             SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('server_version_num')::int >= 170000""";
 
+    private static final String NO_CONVERSION =
+            "SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE getdatabaseencoding() <> 'UTF8'";
+
     private static final String LOGIN_SECONDS = "10";
 
     public static Database of(ClusterConfig config) {
@@ -55,14 +58,28 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
         return connect(Map.of("socketTimeout", Long.toString(patience.toSeconds())));
     }
 
-    /** A connection that takes replication commands. */
+    /** A connection that takes replication commands, and is {@linkplain #connectForDecoding for decoding}. */
     public Link connectForReplication(Map<String, String> driverOptions) {
         Map<String, String> options = new HashMap<>(driverOptions);
         options.putAll(Map.of("replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "15"));
-        return connect(options);
+        return connectForDecoding(options);
+    }
+
+    /**
+     * A connection that gets text in the database's own encoding, and so is only for statements in ASCII. Otherwise any
+     * role could make decoding fail, by a logical message whose prefix has no form in UTF-8.
+     */
+    Link connectForDecoding(Map<String, String> driverOptions) {
+        Map<String, String> options = new HashMap<>(driverOptions);
+        options.put("allowEncodingChanges", "true");
+        return connect(options, SESSION + "; " + NO_CONVERSION);
     }
 
     Link connect(Map<String, String> driverOptions) {
+        return connect(driverOptions, SESSION);
+    }
+
+    private Link connect(Map<String, String> driverOptions, String settings) {
         var properties = new Properties();
         // The driver remembers for so long which hosts failed, unless no other is left.
         properties.putAll(Map.of("ApplicationName", "tidewater", "tcpKeepAlive", "true", "hostRecheckSeconds", "600"));
@@ -73,7 +90,7 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
         try {
             var link = new Link(DriverManager.getConnection(url.jdbcUrl(), properties), name);
             try {
-                link.run(SESSION);
+                link.run(settings);
                 Ownership.require(link);
                 link.limitSilence(Duration.ofSeconds(patience));
             } catch (RuntimeException e) {

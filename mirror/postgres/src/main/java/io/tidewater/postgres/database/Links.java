@@ -29,6 +29,10 @@ public final class Links implements AutoCloseable {
         return track(database.connectForReplication(driverOptions));
     }
 
+    public Link connectForDecoding(Map<String, String> driverOptions) {
+        return track(database.connectForDecoding(driverOptions));
+    }
+
     private synchronized Link track(Link link) {
         if (closed) {
             link.close();

@@ -9,11 +9,12 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.tables.RowLimit;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Takes pgoutput messages from the socket, and leaves there what capture cannot hold or does not need: a row that is
  * too large, and a long logical message of someone else's. A stub stands for each, so that every reading of a
- * transaction has as many messages.
+ * transaction has as many messages. What it passes on has its text in UTF-8.
  */
 final class Intake {
     /** In place of the rows of a change that is too large even to be queued. */
@@ -24,8 +25,11 @@ final class Intake {
     private final MessageQueue queue;
     private final long maxBytes;
     private final byte[] ownPrefix;
+    private final Optional<ServerEncoding> encoding;
 
-    Intake(ClusterConfig config, MessageQueue queue) {
+    /** @param encoding empty if the database has UTF-8 */
+    Intake(ClusterConfig config, MessageQueue queue, Optional<ServerEncoding> encoding) {
+        this.encoding = encoding;
         this.queue = queue;
         this.maxBytes = RowLimit.messageBytes(config);
         this.ownPrefix = Database.of(config).messagePrefix().getBytes(UTF_8);
@@ -40,11 +44,10 @@ final class Intake {
         int length = in.remaining();
         byte[] head = in.read(new byte[Math.min(length, HEAD_BYTES)], 0);
         if (head.length == length) {
-            return head;
+            return inUtf8(head, offset);
         }
         byte type = head[offset];
-        // In a block of an open transaction, the type is followed by the subtransaction.
-        int body = offset + 1 + (queue.isInBlock() ? Integer.BYTES : 0);
+        int body = bodyAfter(offset);
         int prefix = body + 1 + Long.BYTES;
         boolean isForeign =
                 type == 'M' && !Arrays.equals(head, prefix, prefix + ownPrefix.length, ownPrefix, 0, ownPrefix.length);
@@ -55,14 +58,33 @@ final class Intake {
             return Arrays.copyOf(Arrays.copyOf(head, kept), kept + 1 + Integer.BYTES);
         }
         if (length <= maxBytes) {
-            return in.read(Arrays.copyOf(head, length), head.length);
+            return inUtf8(in.read(Arrays.copyOf(head, length), head.length), offset);
         }
+        byte[] stub = dropRows(head, offset, length);
+        in.skipRest(progress);
+        return stub;
+    }
+
+    /** In a block of an open transaction, the type is followed by the subtransaction. */
+    private int bodyAfter(int type) {
+        return type + 1 + (queue.isInBlock() ? Integer.BYTES : 0);
+    }
+
+    private byte[] inUtf8(byte[] message, int offset) throws SQLException {
+        if (encoding.isEmpty() || message.length <= offset) { // A keepalive has no part of the plugin's.
+            return message;
+        }
+        var converted = new Transcoding(encoding.get(), (char) message[offset], message, bodyAfter(offset));
+        return converted.length() <= maxBytes ? converted.result() : dropRows(message, offset, converted.length());
+    }
+
+    private byte[] dropRows(byte[] head, int offset, long length) {
+        byte type = head[offset];
         if (type != 'I' && type != 'U' && type != 'D') {
             throw new UserError("The log holds a definition of %d MB. Raise capture.heap past %d MB."
                     .formatted(length >> 20, RowLimit.heapFor(length) >> 20));
         }
-        in.skipRest(progress);
-        byte[] stub = Arrays.copyOf(head, body + Integer.BYTES + 1); // Up to the relation.
+        byte[] stub = Arrays.copyOf(head, bodyAfter(offset) + Integer.BYTES + 1); // Up to the relation.
         stub[stub.length - 1] = ROW_DROPPED;
         return stub;
     }

@@ -74,7 +74,7 @@ final class Lanes implements AutoCloseable {
             this.start = finder.confirmed();
             this.found = start;
             for (int i = 0; i < count; i++) {
-                Link link = links.connect(patience);
+                Link link = links.connectForDecoding(timeLimit());
                 // The result waits on the server for its turn, in memory as far as it fits.
                 link.run("SET work_mem = '64MB'");
                 idle.add(TemporarySlot.copyOf(link, finder.name()));
@@ -158,7 +158,11 @@ final class Lanes implements AutoCloseable {
     }
 
     private Link connectForReplication() {
-        return links.connectForReplication(Map.of("socketTimeout", Long.toString(patience.toSeconds())));
+        return links.connectForReplication(timeLimit());
+    }
+
+    private Map<String, String> timeLimit() {
+        return Map.of("socketTimeout", Long.toString(patience.toSeconds()));
     }
 
     /** Returns how many messages the stretch had. Its lane is then idle. */

@@ -20,6 +20,10 @@ public final class Message {
         return bytes;
     }
 
+    int offset() {
+        return at;
+    }
+
     /** Passes over {@code count} bytes and returns their offset. */
     public int skip(int count) {
         at += count;

@@ -62,12 +62,12 @@ public final class SlotReader implements AutoCloseable {
         }
     }
 
+    private final ClusterConfig config;
     private final Database database;
     private final Links links;
-    private final boolean binary;
+    private boolean binary;
     private final long catchUpBytes;
     private final MessageQueue queue;
-    private final Intake intake;
     private final AtomicLong confirmed = new AtomicLong();
     private final LongAdder catchUps = new LongAdder();
     private final LongAdder failedCatchUps = new LongAdder();
@@ -87,13 +87,13 @@ public final class SlotReader implements AutoCloseable {
 
     /** Brings the commits that start at or after {@code from}. */
     public SlotReader(ClusterConfig config, long from, boolean binary) {
+        this.config = config;
         this.database = Database.of(config);
         this.links = new Links(database);
         this.binary = binary;
         this.catchUpBytes = config.get(Settings.SOURCE_CATCH_UP_BACKLOG).orElse(128 << 20);
         this.maxLanes = config.get(Settings.SOURCE_CATCH_UP_WORKERS);
         this.queue = new MessageQueue(from);
-        this.intake = new Intake(config, queue);
     }
 
     public void start() {
@@ -133,12 +133,15 @@ public final class SlotReader implements AutoCloseable {
 
     private void receive() {
         try (Link control = links.connect()) {
+            Optional<ServerEncoding> encoding = ServerEncoding.of(control);
+            binary &= encoding.isEmpty(); // Only a value's type would tell whether its binary form holds text.
+            var intake = new Intake(config, queue, encoding);
             while (true) {
                 if (isFarBehind(control)) {
-                    catchUp(control);
+                    catchUp(control, intake);
                 }
                 Slot.findUnused(control);
-                readLive(control);
+                readLive(control, intake);
                 queue.loseStreams();
                 if (passesForStandby(control)) {
                     advance(control);
@@ -153,7 +156,7 @@ public final class SlotReader implements AutoCloseable {
         }
     }
 
-    private void readLive(Link control) throws SQLException, InterruptedException {
+    private void readLive(Link control, Intake intake) throws SQLException, InterruptedException {
         boolean streaming = mayStream();
         // Once it has confirmed anything, such a stream would acknowledge the application's commits, or hold them up.
         boolean mute = passesForStandby(control);
@@ -270,7 +273,7 @@ public final class SlotReader implements AutoCloseable {
         return (int) Math.min(maxLanes, Slot.free(control) - 3);
     }
 
-    private void catchUp(Link control) throws InterruptedException {
+    private void catchUp(Link control, Intake intake) throws InterruptedException {
         catchUps.increment();
         Slot.findUnused(control);
         var options = new CatchUp.Options(Math.max(1, lanes(control)), binary, catchUpBytes);

@@ -1,0 +1,51 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.table.schema.TableSchema;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The log of a database that does not have UTF-8. */
+class EncodingsTest extends OnEachVersion {
+    /** Each word has characters of every length that its encoding knows. */
+    @ParameterizedTest
+    @CsvSource({
+        "SQL_ASCII, é€😀, \\xe9, 10GB",
+        "WIN1252, é€, \\x81, 64kB",
+        "EUC_JP, ｱ亜丂, \\xa9\\xa1, 10GB",
+        "EUC_TW, 中乂, \\xfe\\xfe, 64kB"
+    })
+    void textArrivesInUtf8AndAMessageWithoutThatFormIsPassedOver(
+            String encoding, String word, String unconvertible, String catchUpBacklog, @TempDir Path folder)
+            throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING " + encoding + " TEMPLATE template0")) {
+            legacy.sql("""
+                    CREATE TYPE e AS ENUM ('#');
+                    CREATE TABLE t ("a#" text PRIMARY KEY, e e DEFAULT '#', j jsonb DEFAULT '"#"', b bytea DEFAULT '\\x81', n int);
+                    CREATE TABLE keyless (s text); INSERT INTO keyless VALUES ('#')""".replace("#", word));
+            legacy.set("source.catch_up_backlog", catchUpBacklog);
+            legacy.start();
+            List<TableSchema> tables = legacy.settled().tables();
+            legacy.stopCapture();
+            String message = "SELECT pg_logical_emit_message(%%b, E'%s', '')".formatted(unconvertible);
+            legacy.sql(
+                    message.formatted(false),
+                    "INSERT INTO t SELECT g || '#' || g FROM generate_series(1, 5000) g; ".replace("#", word)
+                            + message.formatted(true),
+                    "UPDATE t SET \"a#\" = '#', n = 1 WHERE \"a#\" = '1#1'; DELETE FROM t WHERE \"a#\" = '2#2'"
+                            .replace("#", word),
+                    "UPDATE keyless SET s = repeat(s || 'x', 20000); " + message.formatted(true));
+            legacy.startCapture();
+
+            assertThat(legacy.assertMirrored().tables())
+                    .as("nothing was copied again")
+                    .isEqualTo(tables);
+            assertThat(legacy.report().gauge("failed_catch_ups_total").orElseThrow())
+                    .isZero();
+        }
+    }
+}
