@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidewater.base.Gauges;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One statement that changes many rows, for each of which capture must look something up. All tables wait for it. */
 class BulkChangeTest extends OnEachVersion {
@@ -28,6 +31,25 @@ class BulkChangeTest extends OnEachVersion {
         rig.assertMirrored();
         assertThat(rig.report().gauge("streamed_changes_total").orElseThrow()).isPositive();
         assertThat(lookups()).isEqualTo(1);
+    }
+
+    /** The later updates name their rows by the new key, and leave the old one's column empty. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1000})
+    void theLookAheadPassesOverUpdatesUnderAnotherKey(int rows) throws IOException {
+        rig.sql("""
+                CREATE TABLE docs (id int PRIMARY KEY, code int NOT NULL, archived boolean, body text);
+                ALTER TABLE docs ALTER body SET STORAGE EXTERNAL;
+                INSERT INTO docs SELECT g, g, false, repeat(md5(g::text), 80) FROM generate_series(1, %d) g""".formatted(rows));
+        rig.start();
+        rig.stopCapture();
+        rig.startCapture();
+        rig.sql("""
+                UPDATE docs SET archived = true;
+                ALTER TABLE docs DROP CONSTRAINT docs_pkey, ADD PRIMARY KEY (code);
+                UPDATE docs SET code = -code""");
+
+        rig.assertMirrored();
     }
 
     @Test
@@ -115,6 +137,37 @@ class BulkChangeTest extends OnEachVersion {
             seen.complete(null);
         }
         rig.assertMirrored();
+    }
+
+    /** The rows are never read, which stands for a table that takes longer than any promise allows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM hits", "DROP TABLE one"})
+    @KnownBug(value = "All tables wait while capture reads a table's rows from the mirror", failsWith = "the later commit")
+    void anotherTableGoesOnMeanwhile(String statement) {
+        assumeTrue(version == 18, "It waits for seconds, and PostgreSQL plays little part.");
+        rig.sql("""
+                CREATE TABLE hits AS SELECT 1 AS n; CREATE TABLE other (id int PRIMARY KEY);
+                CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+                CREATE TABLE one PARTITION OF t FOR VALUES IN (1); CREATE TABLE two PARTITION OF t FOR VALUES IN (2);
+                INSERT INTO t VALUES (1), (2)""");
+        rig.start();
+        CompletableFuture<Void> read = holdReadsOfRows();
+        try {
+            rig.sql(statement, "INSERT INTO other VALUES (1)");
+            long end = PostgresCaptureNode.positionOf(rig.endOfLog(), rig.config(), rig.store);
+            rig.tick();
+            long start = System.nanoTime();
+            Eventually.until(
+                    "it is published, or three seconds have passed",
+                    () -> publishedPosition() > end || System.nanoTime() - start > 3e9);
+            assertThat(publishedPosition()).as("the later commit").isGreaterThan(end);
+        } finally {
+            read.complete(null);
+        }
+    }
+
+    private long publishedPosition() {
+        return Bookmark.newestCursor(rig.config(), rig.store).orElseThrow().position().value();
     }
 
     @Test

@@ -109,7 +109,8 @@ public final class OmittedValues implements AutoCloseable {
     /**
      * The whole new row, or nothing if the mirror lacks the old one.
      *
-     * @param upcoming the former keys of updates that will soon need the same, to be looked up together
+     * @param upcoming the former keys of updates that will soon need the same, to be looked up together; after DDL
+     *     that gives the table another key, they may lack this one
      */
     public Optional<byte[]> complete(MirroredTable table, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         requireTracked(table);
@@ -117,7 +118,7 @@ public final class OmittedValues implements AutoCloseable {
         List<Value> key = Rows.key(schema, update.formerKey(), 0);
         Optional<byte[]> noted = recent.get(entry(schema, key)).or(() -> {
             Stream<List<Value>> others = upcoming.get().stream()
-                    .map(row -> Rows.key(schema, row, 0))
+                    .flatMap(row -> Rows.keyIfWhole(schema, row, 0).stream())
                     .distinct()
                     .filter(other -> recent.get(entry(schema, other)).isEmpty());
             fetch(schema, Stream.concat(Stream.of(key), others).toList());

@@ -1,13 +1,12 @@
 package io.tidewater.postgres.tables;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidewater.table.row.RowReader;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Takes encoded rows apart, where speed matters little. */
@@ -29,6 +28,11 @@ public final class Rows {
 
     /** In the order of the key's columns. */
     static List<Value> key(TableSchema table, byte[] row, int offset) {
+        return keyIfWhole(table, row, offset).orElseThrow();
+    }
+
+    /** Empty if a part of it is null. */
+    static Optional<List<Value>> keyIfWhole(TableSchema table, byte[] row, int offset) {
         List<Integer> ids = table.keyColumnIds();
         Value[] key = new Value[ids.size()];
         RowReader reader = new RowReader().begin(row, offset, table.columns().size());
@@ -36,10 +40,13 @@ public final class Rows {
             Value value = reader.next(table.columns().get(column).type());
             int part = ids.indexOf(table.columns().get(column).id());
             if (part >= 0) {
-                key[part] = requireNonNull(value);
+                if (value == null) {
+                    return Optional.empty();
+                }
+                key[part] = value;
                 found++;
             }
         }
-        return List.of(key);
+        return Optional.of(List.of(key));
     }
 }
