@@ -134,6 +134,60 @@ class MigrationTest extends OnEachVersion {
         rig.assertMirrored();
     }
 
+    @Test
+    void soDoThoseWhoseObjectIsRenamedOrReplacedInPassing() {
+        rig.sql("""
+                CREATE SCHEMA s; CREATE TYPE s.pair AS (n int); CREATE TABLE s.a (id int NOT NULL, n int, m int);
+                CREATE UNIQUE INDEX by_id ON s.a (id); CREATE INDEX by_n ON s.a (n); CREATE INDEX by_m ON s.a (m);
+                CREATE TABLE t (id int PRIMARY KEY, r regclass[]); INSERT INTO t VALUES (1, '{s.pair,s.by_id,s.by_n,s.by_m}')""");
+        rig.start();
+        for (String ddl : List.of(
+                "ALTER TYPE s.pair RENAME TO couple",
+                "ALTER TABLE s.a ADD CONSTRAINT key PRIMARY KEY USING INDEX by_id",
+                "ALTER TABLE s.a ALTER n TYPE bigint",
+                // Before 17 it fires no event trigger.
+                version >= 17 ? "REINDEX INDEX CONCURRENTLY s.by_m" : "DROP INDEX s.by_m")) {
+            rig.sql(ddl);
+            rig.assertMirrored();
+        }
+    }
+
+    @Test
+    void aColumnOfAPartitionsRowTypeFollowsTheColumnsOfItsParent() {
+        rig.sql("""
+                CREATE TABLE p (n int) PARTITION BY LIST (n); CREATE TABLE mid PARTITION OF p DEFAULT PARTITION BY LIST (n);
+                CREATE TABLE leaf PARTITION OF mid DEFAULT; CREATE TABLE t (id int PRIMARY KEY, r leaf); INSERT INTO t VALUES (1, '(1)')""");
+        rig.start();
+        rig.sql("ALTER TABLE p ADD m int");
+
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aFieldThatGoesWithItsTypeCostsNoLaterCopy() {
+        rig.sql("""
+                CREATE DOMAIN d AS int; CREATE TYPE pair AS (a int);
+                CREATE TABLE t (id int PRIMARY KEY, p pair); INSERT INTO t VALUES (1, '(1)')""");
+        rig.start();
+        rig.sql("ALTER TYPE pair ADD ATTRIBUTE b d");
+        int id = MirrorRig.table(rig.assertMirrored(), "t").id();
+        rig.sql("DROP DOMAIN d CASCADE");
+        rig.assertMirrored();
+        rig.sql("ALTER TABLE t ADD n int");
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
+    }
+
+    @Test
+    void aCompositeThatLosesItsLastFieldIsFollowed() {
+        rig.sql("CREATE TYPE one AS (a int); CREATE TABLE t (id int PRIMARY KEY, o one); INSERT INTO t VALUES (1, '(1)')");
+        rig.start();
+        rig.sql("ALTER TYPE one DROP ATTRIBUTE a");
+        rig.assertMirrored();
+        rig.sql("ALTER TYPE one ADD ATTRIBUTE b int, ADD ATTRIBUTE c int");
+        rig.assertMirrored();
+    }
+
     /** A prepared transaction has run its deferred triggers, so the other one commits between those and its commit. */
     @Test
     void aTypeThatChangesWhileAColumnIsGivenItIsFollowed() {

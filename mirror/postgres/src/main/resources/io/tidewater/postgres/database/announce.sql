@@ -77,12 +77,23 @@ BEGIN
   IF event = 'sql_drop' THEN
     catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_dropped_objects()
       WHERE NOT is_temporary AND objsubid = 0 AND (original OR normal OR classid = 'pg_class'::regclass));
+    spellings := (SELECT json_object_agg(oid, @mirror@.spellings(ARRAY[reltype]) ->> oid::text) FROM pg_class
+      WHERE oid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'composite type column')));
   ELSIF statement ~* 'rename|schema|attribute|SQL function' THEN
     catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_ddl_commands() WHERE objsubid = 0 AND schema_name IS DISTINCT FROM 'pg_temp');
     spellings := (SELECT json_object_agg(id, spelling) FROM pg_event_trigger_ddl_commands(), LATERAL (
       SELECT oid, enumlabel::text FROM pg_enum WHERE classid = 'pg_type'::regclass AND enumtypid = objid AND xmin = ANY (@mirror@.own_transactions())
       UNION ALL SELECT oid, @mirror@.spellings(ARRAY[reltype]) ->> oid::text FROM pg_class
       WHERE classid = 'pg_class'::regclass AND oid = objid AND relkind = 'c') changed(id, spelling) WHERE spelling IS NOT NULL);
+  END IF;
+  -- A composite type is a relation too. And an index may be renamed after its constraint, or replaced by one with another oid.
+  IF event = 'ddl_command_end' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp' AND CASE
+    WHEN command_tag = 'REINDEX' THEN statement ~* 'concurrently'
+    WHEN classid = 'pg_type'::regclass THEN catalogs <> '{}' AND EXISTS (SELECT FROM pg_type WHERE oid = objid AND typtype = 'c')
+    WHEN command_tag = 'ALTER TABLE' AND statement ~* 'index|type|expression|SQL function' THEN EXISTS (
+      SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = objid AND c.xmin = ANY (@mirror@.own_transactions())) END)
+  THEN
+    catalogs := catalogs || 'pg_class'::regclass;
   END IF;
   types := ARRAY(SELECT type::regtype::oid FROM (VALUES
       ('regclass', '{pg_class,pg_constraint}'::regclass[]), ('regtype', '{pg_type,pg_class}'), ('regnamespace', '{}'),

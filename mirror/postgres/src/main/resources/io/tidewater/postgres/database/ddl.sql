@@ -4,9 +4,12 @@ CREATE OR REPLACE FUNCTION @mirror@.users_of (types oid[]) RETURNS oid[] LANGUAG
 BEGIN RETURN ARRAY(
   WITH RECURSIVE users(type, relation) AS (
     SELECT unnest(types), NULL::oid
-    UNION SELECT coalesce(c.reltype, objid), c.oid FROM users
-      JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type AND classid IN ('pg_type'::regclass, 'pg_class'::regclass)
-      LEFT JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid)
+    UNION SELECT next.* FROM users, LATERAL (
+      SELECT coalesce(c.reltype, objid), c.oid FROM pg_depend LEFT JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid
+      WHERE refclassid = 'pg_type'::regclass AND refobjid = type AND classid IN ('pg_type'::regclass, 'pg_class'::regclass)
+      -- The row types of partitions and children change with their parent's.
+      UNION ALL SELECT child.reltype, NULL FROM pg_type t JOIN pg_inherits ON inhparent = t.typrelid JOIN pg_class child ON child.oid = inhrelid
+      WHERE t.oid = type) next)
   SELECT DISTINCT relation FROM users WHERE relation IS NOT NULL);
 END $$;
 
@@ -172,7 +175,7 @@ BEGIN
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
-  IF event = 'sql_drop' OR starts_with(tag, 'ALTER') THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
+  IF event = 'sql_drop' OR tag ~ '^(ALTER|REINDEX)' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
   IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN
     -- Until the commit, others may give further tables this type, under its old labels.

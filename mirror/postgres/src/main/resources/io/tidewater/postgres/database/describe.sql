@@ -52,10 +52,9 @@ BEGIN
     SELECT oid, enumlabel::text FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT type FROM used))
     UNION ALL SELECT type, '' FROM used WHERE type < 16384
     UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE EXISTS (SELECT FROM used WHERE type IN ('regrole'::regtype, 'aclitem'::regtype))
-    UNION ALL SELECT attrelid, string_agg(attnum::text, ',' ORDER BY attnum) FROM pg_attribute
-    WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT type FROM used))))
-      AND attnum > 0 AND NOT attisdropped
-    GROUP BY attrelid) AS spellings(id, spelling));
+    UNION ALL SELECT typrelid, array_to_string(ARRAY(
+      SELECT attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ',')
+    FROM pg_type WHERE oid = ANY (ARRAY(SELECT type FROM used)) AND typrelid <> 0) AS spellings(id, spelling));
 END $$;
 
 -- What hides part of a table from some roles. A parent's counts, since its children are read through it.

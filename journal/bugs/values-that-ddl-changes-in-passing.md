@@ -1,0 +1,16 @@
+# DDL changed how values print, without naming their type or object
+
+**Found by** a tester (a model) who read the fixes of [W12](w12-small-silent-differences.md) and of [a label beside a new column](label-renamed-beside-new-column.md).
+
+| how it showed | cause | fix |
+|---|---|---|
+| A column of a partition's row type lacked a field that the parent had gained, until the audit saw it. | The command names only the parent. | `users_of` follows partitions and children. |
+| A composite kept its last field after that was dropped. | A type without fields had no spelling, so none was seen to change. | Its spelling is empty. |
+| A `regclass` kept an old name after `ALTER TYPE … RENAME` of a composite type, `ADD CONSTRAINT … USING INDEX`, a change of an indexed column's type, and `REINDEX CONCURRENTLY`. | None of them is a rename or drop of a relation to an event trigger. | `announce_renames` looks for each. |
+| After a field went by `DROP DOMAIN … CASCADE`, its tables were copied again whenever they were described. | `Respellings` kept the fields of the last `ALTER TYPE`. | A drop writes the fields to the log too. |
+
+**Test.** One for each row in `MigrationTest`, and each failed on 15 and 18 without its fix. The third stopped at its first statement; the other three were seen to fail on a cluster.
+
+**Cost.** Columns of `regclass` and `regtype` are also refilled at those statements, and at an `ALTER TABLE` that makes or rebuilds an index and has the word `index`, `type` or `expression`.
+
+**What remains.** Before PostgreSQL 17, `REINDEX` fires no event trigger. A `regclass` that names the replaced index keeps the name, where PostgreSQL prints a number, until the audit samples that row.
