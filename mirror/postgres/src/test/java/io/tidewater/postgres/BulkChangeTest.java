@@ -142,7 +142,9 @@ class BulkChangeTest extends OnEachVersion {
     /** The rows are never read, which stands for a table that takes longer than any promise allows. */
     @ParameterizedTest
     @ValueSource(strings = {"DELETE FROM hits", "DROP TABLE one"})
-    @KnownBug(value = "All tables wait while capture reads a table's rows from the mirror", failsWith = "the later commit")
+    @KnownBug(
+            value = "All tables wait while capture reads a table's rows from the mirror",
+            failsWith = "the later commit")
     void anotherTableGoesOnMeanwhile(String statement) {
         assumeTrue(version == 18, "It waits for seconds, and PostgreSQL plays little part.");
         rig.sql("""
@@ -167,7 +169,10 @@ class BulkChangeTest extends OnEachVersion {
     }
 
     private long publishedPosition() {
-        return Bookmark.newestCursor(rig.config(), rig.store).orElseThrow().position().value();
+        return Bookmark.newestCursor(rig.config(), rig.store)
+                .orElseThrow()
+                .position()
+                .value();
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -53,6 +54,24 @@ class FeedTest extends OnEachVersion {
         rig.startCapture();
         Eventually.until("every table has been copied again", () -> rig.history() != history);
         assertRestartedAfter(before, 1);
+    }
+
+    @Test
+    @KnownBug(
+            value = "A table that is renamed to another's name brings its feed along, unmarked",
+            failsWith = "the feed by that name")
+    void soDoesThatOfATableWhichIsRenamedToAnothersName() {
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+                CREATE TABLE next (id int PRIMARY KEY); INSERT INTO next VALUES (2)""");
+        rig.start();
+        long before = rig.settled().position().value();
+        rig.sql("DROP TABLE t; ALTER TABLE next RENAME TO t");
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), before))
+                .as("the feed by that name")
+                .containsExactly("truncate", "insert");
     }
 
     private void assertRestarts(int rows, String... transactions) {

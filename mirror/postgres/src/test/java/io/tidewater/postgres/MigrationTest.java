@@ -180,7 +180,8 @@ class MigrationTest extends OnEachVersion {
 
     @Test
     void aCompositeThatLosesItsLastFieldIsFollowed() {
-        rig.sql("CREATE TYPE one AS (a int); CREATE TABLE t (id int PRIMARY KEY, o one); INSERT INTO t VALUES (1, '(1)')");
+        rig.sql(
+                "CREATE TYPE one AS (a int); CREATE TABLE t (id int PRIMARY KEY, o one); INSERT INTO t VALUES (1, '(1)')");
         rig.start();
         rig.sql("ALTER TYPE one DROP ATTRIBUTE a");
         rig.assertMirrored();

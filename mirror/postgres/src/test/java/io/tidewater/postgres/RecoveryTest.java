@@ -152,6 +152,27 @@ class RecoveryTest extends OnEachVersion {
     }
 
     @Test
+    void aCatchUpPassesATransactionThatStaysOpen() throws Exception {
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
+        rig.set("source.catch_up_backlog", "64kB");
+        rig.start();
+        rig.stopCapture();
+        try (Connection open = rig.connect()) {
+            open.createStatement().execute("BEGIN; INSERT INTO t DEFAULT VALUES");
+            IntStream.range(0, 5).forEach(_ -> writeBurst());
+            rig.startCapture();
+            Eventually.until(
+                    "a catch-up has begun",
+                    () -> rig.report().gauge("catch_ups_total").orElse(0) > 0);
+            IntStream.range(0, 5).forEach(_ -> writeBurst());
+            rig.assertMirrored();
+            open.createStatement().execute("COMMIT");
+        }
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("failed_catch_ups_total").orElseThrow()).isZero();
+    }
+
+    @Test
     void markingARestartPointLeavesNoSlotBehind() {
         rig.start();
         String slot = Database.of(rig.config()).name();
