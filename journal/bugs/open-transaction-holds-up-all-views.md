@@ -11,4 +11,4 @@ never conflict with each other. Only Tidewater's role can write there, and it ne
 
 **Test.** `ViewDescriptionTest.anOpenTransactionHoldsUpOnlyTheViewsThatItTouchedAndTheyAreNamed`, which failed before.
 
-**Left.** A view that is itself locked, or whose table is, keeps its last description meanwhile, or is absent if it had none. Reads of other relations do not wait for it.
+**Left.** A view that is itself locked, or whose table is, keeps its last description meanwhile, or is absent if it had none, but [a lost privilege closes it](locked-view-stays-open.md). Reads of other relations do not wait for it.

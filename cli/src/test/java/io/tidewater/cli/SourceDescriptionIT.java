@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
 import java.io.IOException;
@@ -80,6 +81,14 @@ class SourceDescriptionIT {
     void theAnswerIsThatOfTheSource(String query) {
         assertThat(psql(live(), query).succeeded().out())
                 .isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
+    }
+
+    @Test
+    @KnownBug(value = "The catalogs show a column of a domain under the domain's base type", failsWith = "integer|")
+    void theCatalogsNameAColumnsDomain() {
+        theAnswerIsThatOfTheSource("""
+                SELECT format_type(atttypid, atttypmod), domain_name FROM pg_attribute, information_schema.columns
+                WHERE attname = 'pieces' AND attrelid = 'leads'::regclass AND column_name = attname AND table_name = 'leads'""");
     }
 
     @ParameterizedTest

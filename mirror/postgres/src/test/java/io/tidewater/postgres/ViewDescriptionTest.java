@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What capture publishes of views, and when. */
 class ViewDescriptionTest extends OnEachVersion {
@@ -46,6 +48,27 @@ class ViewDescriptionTest extends OnEachVersion {
                 "the other view follows", () -> query("touched").orElse("").contains("'fine'"));
         assertThat(view("touched").heading().permitted()).isFalse();
         Eventually.until("the problem has gone", () -> rig.problems().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LOCK busy", "ALTER VIEW both_tables SET (security_barrier)"})
+    void aLockedViewStillClosesWithItsOwnersPrivileges(String holder) throws SQLException {
+        Roles.install(rig, true);
+        rig.sql("""
+                CREATE TABLE secret (id int); CREATE TABLE busy (id int); GRANT SELECT ON secret, busy TO owner;
+                SET ROLE owner; CREATE VIEW both_tables AS TABLE secret UNION TABLE busy; RESET ROLE""");
+        rig.start();
+        try (Connection migration = rig.connect()) {
+            migration.setAutoCommit(false);
+            migration.createStatement().execute(holder);
+            rig.sql("SET lock_timeout = '20s'; REVOKE SELECT ON secret FROM owner");
+            Eventually.until(
+                    "the revocation shows", () -> !view("both_tables").heading().permitted());
+            assertThat(query("both_tables")).isPresent();
+            rig.sql("SET lock_timeout = '20s'; GRANT SELECT ON secret TO owner");
+            migration.rollback();
+        }
+        Eventually.until("the grant shows", () -> view("both_tables").heading().permitted());
     }
 
     @Test

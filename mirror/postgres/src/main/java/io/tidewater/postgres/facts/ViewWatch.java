@@ -30,6 +30,13 @@ final class ViewWatch {
     /** Ordinary DDL holds its locks for less. */
     private static final Duration NOTABLE_WAIT = Duration.ofSeconds(5);
 
+    /** A lock must not keep a view open. This needs none, so it may commit after a newer notice, and may only take access away. */
+    private static final String ANNOUNCE_RESTRICTION = """
+            SELECT @mirror@.emit(json_build_object(
+              'kind', 'view', 'oid', target::bigint, 'heading', heading, 'keeps_definition', true, 'only_restricts', true))
+            FROM CAST(? AS oid) target, @mirror@.view_heading(target) heading
+            WHERE NOT (heading ->> 'permitted')::boolean OR (heading ->> 'column_privileges')::boolean""";
+
     /** A value for each view that changes whenever its description may have. Reading them locks nothing. */
     private final Fact versions = new Unhurried(SourceView.TOPIC, """
             WITH views AS MATERIALIZED (
@@ -108,6 +115,7 @@ final class ViewWatch {
                 lockedSinceNanos.remove(oid);
                 announced.compute(oid, (_, _) -> now.get(oid));
             } else {
+                link.update(ANNOUNCE_RESTRICTION, oid);
                 due.addLast(oid);
                 lockedSinceNanos.putIfAbsent(oid, System.nanoTime());
                 if (++failures == MAX_FAILURES) {

@@ -273,7 +273,9 @@ public final class Catalog {
                                     .or(() -> absentees.firstIdOf(notice.oid(), heading.namespace(), heading.name()))
                                     .orElseGet(() -> nextId++),
                             notice.oid(),
-                            heading,
+                            known.filter(_ -> notice.onlyRestricts())
+                                    .map(view -> view.heading().restrictedAs(heading))
+                                    .orElse(heading),
                             notice.keepsDefinition() ? known.flatMap(SourceView::definition) : notice.definition()));
             now.ifPresent(view -> absentees.forget(view.oid()));
             describeDatabase(database.with(SourceView.attributeName(notice.oid()), now.map(Json::text)));

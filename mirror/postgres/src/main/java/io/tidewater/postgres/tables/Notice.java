@@ -76,12 +76,14 @@ public sealed interface Notice {
     /**
      * @param heading empty if the relation is not a mirrored view
      * @param keepsDefinition whether the one that the mirror has still holds
+     * @param onlyRestricts whether the heading may be older than the mirror's, so that only the access that it takes away counts
      */
     record View(
             long oid,
             Optional<SourceView.Heading> heading,
             Optional<SourceView.Definition> definition,
-            boolean keepsDefinition)
+            boolean keepsDefinition,
+            boolean onlyRestricts)
             implements Notice {
         /** Whether it leaves the view without a definition until capture prints one. */
         public boolean isDoubted() {

@@ -29,7 +29,19 @@ public record SourceView(int id, long oid, Heading heading, Optional<Definition>
             boolean invoker,
             boolean barrier,
             boolean columnPrivileges,
-            boolean permitted) {}
+            boolean permitted) {
+        /** This one, but open to no reader to whom the other is closed by privileges. */
+        public Heading restrictedAs(Heading other) {
+            return new Heading(
+                    namespace,
+                    name,
+                    columns,
+                    invoker,
+                    barrier,
+                    columnPrivileges || other.columnPrivileges,
+                    permitted && other.permitted);
+        }
+    }
 
     /** @param type as {@link ColumnType#sourceName} */
     public record Output(String name, String type, int modifier) {}
