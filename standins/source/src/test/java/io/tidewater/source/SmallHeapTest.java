@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.testkit.JavaProcess;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ class SmallHeapTest {
             sql.run("CREATE TABLE wide (id int PRIMARY KEY, %s)".formatted(joined(1000, "a%d int"::formatted, ",")));
             manyStars(sql);
             manyPrepared(sql);
+            aPoolWithTheSameStatements(source, sql);
             manyAlters(sql);
             longKeyMoves(sql);
             manyLargeTables(sql);
@@ -56,6 +59,35 @@ class SmallHeapTest {
                         .findFirst())
                 .contains("!53200");
         sql.run("DEALLOCATE ALL");
+    }
+
+    /** Their plans would take 100 MB if each connection had its own. */
+    private static void aPoolWithTheSameStatements(TestSource source, Sql first) throws SQLException {
+        first.run("CREATE TABLE lines (id int PRIMARY KEY, n int)");
+        List<Sql> pool = new ArrayList<>();
+        for (int member = 0; member < 80; member++) {
+            pool.add(source.connect());
+            for (int rows = 100; rows < 130; rows++) {
+                pool.getLast().run("PREPARE p%d AS INSERT INTO lines VALUES %s".formatted(rows, joined(rows, row -> "($1 + %d, 0)".formatted(row), ",")));
+            }
+        }
+        String named = "INSERT INTO lines VALUES (?, 1)";
+        for (int id = 0; id < 10; id++) {
+            first.run(named, id);
+        }
+        // These push its plan out of the cache.
+        for (int other = 0; other < 400; other++) {
+            String wordy = "SELECT n /* %s */ FROM lines WHERE id = ? AND n = %d".formatted("x".repeat(15_000), other);
+            for (int use = 0; use < 4; use++) {
+                first.run(wordy, 0);
+            }
+        }
+        System.gc();
+        first.run(named, 10);
+        assertThat(first.run("SELECT n FROM lines WHERE id = 10")).containsExactly("1");
+        for (Sql member : pool) {
+            member.close();
+        }
     }
 
     private static void manyAlters(Sql sql) throws SQLException {

@@ -99,8 +99,8 @@ final class CommandRunner {
         client.startStatement(session);
         try {
             Prepared prepared = Prepared.OfSession.of(session, sql, types);
-            names.addStatement(name, prepared);
             transaction.afterPreparing(prepared);
+            names.addStatement(name, prepared);
         } finally {
             client.endStatement();
         }

@@ -34,8 +34,6 @@ final class Conversation {
     private final CommandRunner commands;
     private final PortalRunner portals;
     private final BiConsumer<String, String> reportParameter;
-    /** What was parsed since the last Sync, and has not been bound. */
-    private @Nullable Prepared parsed;
 
     private boolean skippingToSync;
     private boolean reportedStandby;
@@ -113,7 +111,7 @@ final class Conversation {
             case 'E' -> complete(portals.run(names.portal(in.readString()), in.readInt(), false));
             case 'C' -> close();
             case 'H' -> out.flush();
-            case 'S' -> sync();
+            case 'S' -> transaction.commitIfImplicit();
             case 'F' -> throw PgException.unsupported("a fast-path function call");
             case 'd', 'c', 'f' -> {} // The rest of a COPY that failed.
             default ->
@@ -181,18 +179,6 @@ final class Conversation {
         return error.position() > 0 ? error.at(error.position() - 1 + span.offset()) : error;
     }
 
-    private void sync() {
-        if (parsed != null && transaction.inBlock()) {
-            client.startStatement(session);
-            try {
-                transaction.afterPreparing(parsed);
-            } finally {
-                client.endStatement();
-            }
-        }
-        transaction.commitIfImplicit();
-    }
-
     private void parse() {
         String name = in.readString();
         List<Lexer.Span> statements = Lexer.split(in.readString());
@@ -210,10 +196,18 @@ final class Conversation {
         if (statements.size() > 1) {
             throw new PgException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        names.addStatement(
-                name,
-                statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types));
-        parsed = names.statement(name);
+        Prepared prepared =
+                statements.isEmpty() ? new Prepared.Empty(types, List.of()) : prepare(statements.getFirst(), types);
+        // One that is bound at once takes the block's snapshot when it runs.
+        if (transaction.inBlock() && !in.nextIs('B')) {
+            client.startStatement(session);
+            try {
+                transaction.afterPreparing(prepared);
+            } finally {
+                client.endStatement();
+            }
+        }
+        names.addStatement(name, prepared);
         out.send(MessageWriter.PARSE_COMPLETE);
     }
 
@@ -223,8 +217,7 @@ final class Conversation {
             long bytes = bytesToParse(span);
             client.needMemory(bytes);
             // Most of that is garbage once it is parsed.
-            names.weighNextStatement(
-                    session.sharesPlans() ? 3L * span.sql().length() + BYTES_OF_A_STATEMENT : bytes / 3);
+            names.weighNextStatement(3L * span.sql().length() + BYTES_OF_A_STATEMENT, bytes / 3);
             Optional<SessionCommand> command = SessionCommand.parse(span.sql());
             if (command.orElse(null) instanceof SessionCommand.Execute execute) {
                 transaction.checkNotFailed();
@@ -248,7 +241,6 @@ final class Conversation {
         portal.bind(
                 names.statementToBind(in.readString()), in, client.settings().zone());
         portal.parameters.readTextAs(client.settings().state().inputStyle());
-        parsed = null;
         out.send(MessageWriter.BIND_COMPLETE);
     }
 
@@ -297,7 +289,6 @@ final class Conversation {
 
     private void ready() throws IOException {
         skippingToSync = false;
-        parsed = null;
         names.endExchange();
         client.settings().reportChanges(reportParameter);
         if (session.isStandby() != reportedStandby) {

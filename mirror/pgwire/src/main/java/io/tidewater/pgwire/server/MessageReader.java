@@ -151,6 +151,10 @@ final class MessageReader {
         return windowAt < windowEnd;
     }
 
+    boolean nextIs(char type) {
+        return hasMore() && window[windowAt] == type;
+    }
+
     /** Lets go of the current message. */
     void release() {
         body = window;

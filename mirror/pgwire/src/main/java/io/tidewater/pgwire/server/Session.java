@@ -55,11 +55,6 @@ public interface Session extends AutoCloseable {
         return false;
     }
 
-    /** Whether a prepared statement keeps little more than its text alive, since its plan is in a cache with a limit. */
-    default boolean sharesPlans() {
-        return false;
-    }
-
     /** Whether clients that look for a writable server should pass this one by. */
     default boolean isStandby() {
         return neverWrites();

@@ -19,6 +19,11 @@ public interface Statement {
     /** Runs the statement. The parameters stay valid until it has completed, or its rows have been closed. */
     Result execute(Values parameters);
 
+    /** Whether it keeps little more than its text alive, since its plan is in a cache with a limit. */
+    default boolean sharesPlan() {
+        return false;
+    }
+
     /** It was prepared in a block that keeps one snapshot, and has perhaps not run. In PostgreSQL a query then takes that snapshot. */
     default void fixSnapshot() {}
 }

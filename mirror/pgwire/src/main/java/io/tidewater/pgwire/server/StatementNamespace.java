@@ -23,7 +23,8 @@ final class StatementNamespace {
     private final Portal unnamed = new Portal();
     private final MemoryBudget.Account memory;
     private long portalsMade;
-    private long nextStatementBytes;
+    private long nextTextBytes;
+    private long nextPlanBytes;
     private Unnamed unnamedStatement = Unnamed.KEPT;
 
     /** An unnamed statement that there is no room to keep may run once, on the memory that it was parsed with. */
@@ -38,8 +39,9 @@ final class StatementNamespace {
         this.memory = memory;
     }
 
-    void weighNextStatement(long bytes) {
-        nextStatementBytes = bytes;
+    void weighNextStatement(long textBytes, long planBytes) {
+        nextTextBytes = textBytes;
+        nextPlanBytes = planBytes;
     }
 
     void addStatement(String name, Prepared statement) {
@@ -50,10 +52,7 @@ final class StatementNamespace {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         checkRoom(statements, MAX_STATEMENTS, "prepared statements");
-        long bytes = statement instanceof Prepared.Empty
-                ? 0
-                : nextStatementBytes
-                        + (long) BYTES_OF_A_FIELD * statement.fields().size();
+        long bytes = weigh(statement);
         if (!memory.tryKeep(bytes)) {
             if (!name.isEmpty()) {
                 throw noRoomToKeep("this prepared statement");
@@ -62,6 +61,16 @@ final class StatementNamespace {
             bytes = 0;
         }
         statements.put(name, new Kept(statement, bytes));
+    }
+
+    private long weigh(Prepared statement) {
+        long types = (long) Integer.BYTES * statement.parameterTypes().size()
+                + (long) BYTES_OF_A_FIELD * statement.fields().size();
+        return types + switch (statement) {
+            case Prepared.Empty _ -> 0;
+            case Prepared.OfSession it when it.statement().sharesPlan() -> nextTextBytes;
+            case Prepared.OfSession _, Prepared.Command _ -> nextPlanBytes;
+        };
     }
 
     Prepared statement(String name) {

@@ -61,7 +61,7 @@ class MemoryBudgetTest {
         var statement = new Prepared.Command(null, List.of(), List.of());
         try (var account = budget.new Account()) {
             var names = new StatementNamespace(account);
-            names.weighNextStatement(100 * MB);
+            names.weighNextStatement(MB, 100 * MB);
             names.addStatement("first", statement);
             assertThatThrownBy(() -> names.addStatement("second", statement)).hasMessageContaining("no memory");
 

@@ -92,6 +92,19 @@ class MessageFuzzTest {
         assertThat(writesAfter("Qtable notes", "Qtable notes")).hasSize(2);
     }
 
+    @Test
+    void aPrepareThatGetsNoSnapshotLeavesNoStatement() throws IOException {
+        String begin = "Qbegin isolation level repeatable read";
+        String parse = "Ps\0values\0\0";
+
+        assertThat(String.join("", writesAfter(begin, parse, "S", "Qrollback", parse, "S")))
+                .containsOnlyOnce("72000")
+                .doesNotContain("42P05");
+        assertThat(String.join("", writesAfter(begin, "Qprepare s as values", "Qrollback", parse, "S")))
+                .containsOnlyOnce("72000")
+                .doesNotContain("42P05");
+    }
+
     /** What is written, after the greeting, before the server would wait for more than these messages. */
     private List<String> writesAfter(String... messages) throws IOException {
         var input = new Buffer(64);

@@ -64,6 +64,23 @@ final class ScratchBackend implements Backend {
         }
     }
 
+    /** A query that can get no snapshot. */
+    private record TooLate(List<PgType> parameterTypes, List<Field> fields) implements Statement {
+        TooLate() {
+            this(List.of(), NOTE_FIELDS);
+        }
+
+        @Override
+        public void fixSnapshot() {
+            throw new PgException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old");
+        }
+
+        @Override
+        public Result execute(Values parameters) {
+            return Result.Rows.ofText(List.of());
+        }
+    }
+
     private final class ScratchSession implements Session {
         private final Client client;
         private final Semaphore woken = new Semaphore(0);
@@ -90,6 +107,7 @@ final class ScratchBackend implements Backend {
                 case "echo" -> echo(TypeName.parse(tokens).resolve(), declared);
                 case "count" -> new Plan(List.of(), () -> NOTE_FIELDS.subList(0, 1), _ -> endless());
                 case "wait" -> new Plan(List.of(), List::of, _ -> awaitCancel());
+                case "values" -> new TooLate();
                 case "copy" -> copy(tokens);
                 default -> throw tokens.syntaxError();
             };

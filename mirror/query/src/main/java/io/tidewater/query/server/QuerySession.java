@@ -157,11 +157,6 @@ final class QuerySession implements Session {
     }
 
     @Override
-    public boolean sharesPlans() {
-        return true;
-    }
-
-    @Override
     public boolean neverWrites() {
         return true;
     }
@@ -201,6 +196,11 @@ final class QuerySession implements Session {
             Function<Values, Result> action,
             Runnable fixSnapshot) {
         return new Statement() {
+            @Override
+            public boolean sharesPlan() {
+                return true;
+            }
+
             @Override
             public void fixSnapshot() {
                 fixSnapshot.run();

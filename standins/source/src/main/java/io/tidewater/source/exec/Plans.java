@@ -38,6 +38,11 @@ public final class Plans {
             .executor(Runnable::run)
             .build();
 
+    /** A statement with its values written into it will hardly come again. */
+    static boolean caches(List<PgType> parameterTypes) {
+        return !parameterTypes.isEmpty();
+    }
+
     Command parse(String sql, List<PgType> declaredTypes) {
         Bound known = cache.getIfPresent(new Key(sql, declaredTypes));
         return known == null ? Parser.parse(sql) : known.command();
@@ -58,8 +63,7 @@ public final class Plans {
                     SqlState.INDETERMINATE_DATATYPE, "could not determine data type of parameter $" + (untyped + 1));
         }
         Bound bound = new Bound(sql, command, table, List.copyOf(types), plan);
-        // One with its values written into it will hardly come again.
-        if (!types.isEmpty()) {
+        if (caches(types)) {
             cache.put(key, bound);
         }
         return bound;
