@@ -68,7 +68,9 @@ class SmallHeapTest {
         for (int member = 0; member < 80; member++) {
             pool.add(source.connect());
             for (int rows = 100; rows < 130; rows++) {
-                pool.getLast().run("PREPARE p%d AS INSERT INTO lines VALUES %s".formatted(rows, joined(rows, row -> "($1 + %d, 0)".formatted(row), ",")));
+                pool.getLast()
+                        .run("PREPARE p%d AS INSERT INTO lines VALUES %s"
+                                .formatted(rows, joined(rows, row -> "($1 + %d, 0)".formatted(row), ",")));
             }
         }
         String named = "INSERT INTO lines VALUES (?, 1)";

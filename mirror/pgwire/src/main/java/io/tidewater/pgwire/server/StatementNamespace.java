@@ -66,11 +66,12 @@ final class StatementNamespace {
     private long weigh(Prepared statement) {
         long types = (long) Integer.BYTES * statement.parameterTypes().size()
                 + (long) BYTES_OF_A_FIELD * statement.fields().size();
-        return types + switch (statement) {
-            case Prepared.Empty _ -> 0;
-            case Prepared.OfSession it when it.statement().sharesPlan() -> nextTextBytes;
-            case Prepared.OfSession _, Prepared.Command _ -> nextPlanBytes;
-        };
+        return types
+                + switch (statement) {
+                    case Prepared.Empty _ -> 0;
+                    case Prepared.OfSession it when it.statement().sharesPlan() -> nextTextBytes;
+                    case Prepared.OfSession _, Prepared.Command _ -> nextPlanBytes;
+                };
     }
 
     Prepared statement(String name) {

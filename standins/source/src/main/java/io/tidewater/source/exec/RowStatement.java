@@ -31,7 +31,8 @@ final class RowStatement implements Statement {
         this.session = session;
         this.plans = plans;
         String name = command.table().name();
-        Plans.Bound bound = plans.bind(sql, command, declaredTypes, session.findTable(name).orElseThrow(() -> noSuchTable(name)));
+        Plans.Bound bound =
+                plans.bind(sql, command, declaredTypes, session.findTable(name).orElseThrow(() -> noSuchTable(name)));
         this.sql = bound.sql();
         parameterTypes = bound.parameterTypes();
         keep(bound);
@@ -70,7 +71,8 @@ final class RowStatement implements Statement {
         String name = command.table().name();
         Optional<Table> table = run.transaction.lockTable(name, false);
         if (bound == null || table.isEmpty() || !bound.isFor(table.get())) {
-            bound = session.onCatalog(() -> plans.bind(sql, command, parameterTypes, table.orElseThrow(() -> noSuchTable(name))));
+            bound = session.onCatalog(
+                    () -> plans.bind(sql, command, parameterTypes, table.orElseThrow(() -> noSuchTable(name))));
             keep(bound);
         }
         return bound.plan().run(run);
