@@ -41,6 +41,20 @@ class ForgeryAcrossACrashTest {
     }
 
     @Test
+    void ddlCountsThoughOlderReceiptsAreRestoredAfterIt(@TempDir Path folder) throws Exception {
+        String dump = folder.resolve("dump").toString();
+        POSTGRES.client("pg_dump", "--data-only", "--exclude-table=t", "-f", dump, rig.url());
+        // The second statement leaves no trace of the first in the catalog.
+        rig.sql("ALTER TABLE t ALTER id TYPE int USING id + 1", "VACUUM FULL t");
+        POSTGRES.crash();
+        POSTGRES.start();
+        POSTGRES.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", dump, rig.url());
+        rig.reconnect();
+        rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    @Test
     @KnownBug(value = "A forged notice that is unread at a crash of PostgreSQL counts", failsWith = "the table's id")
     void aForgeryFromBeforeItDoesNotCount() throws Exception {
         forge();

@@ -111,6 +111,25 @@ class UpgradeTest extends OnEachVersion {
     }
 
     @Test
+    void ddlCountsWhileTheThirdReleaseHasItsFunctionsBack() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)");
+        rig.start();
+        try (Link link = Database.of(rig.config()).connect()) {
+            link.run(link.named(
+                    "BEGIN; %s COMMENT ON SCHEMA @mirror@ IS 'Another script'; COMMIT".formatted(script("0.3.0"))));
+        }
+        // The second statement leaves no trace of the first in the catalog.
+        String[] rewrite = {"ALTER TABLE t ALTER v TYPE int USING v + 1", "CLUSTER t USING t_pkey"};
+        rig.sql(rewrite);
+        rig.assertMirrored();
+
+        rig.stopCapture();
+        rig.sql(rewrite);
+        rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    @Test
     void theSourceCountsAsDescribedOnlyOnceEveryTableIs() throws SQLException {
         rig.sql("CREATE TABLE t (v text COLLATE \"C\"); ALTER TABLE t ENABLE ROW LEVEL SECURITY");
         Predicate<Attributes> isAwaited = Description.isAwaited(rig.config());

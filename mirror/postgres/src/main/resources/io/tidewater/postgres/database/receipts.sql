@@ -13,16 +13,31 @@ DO $$ BEGIN
   END IF;
 END $$;
 
+-- Running an older version puts back an emit that writes none.
+CREATE OR REPLACE FUNCTION @mirror@.writes_receipts () RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc('@mirror@.emit') AND strpos(prosrc, '@mirror@.receipts') > 0)
+$$;
+
+-- This comes before emit is replaced.
+DELETE FROM @mirror@.receipts
+WHERE
+  NOT @mirror@.writes_receipts ();
+
+-- The transaction after which no receipt is missing, if there is one. A row that it did not write itself is from a dump.
+CREATE OR REPLACE FUNCTION @mirror@.receipts_start () RETURNS xid8 LANGUAGE sql STABLE AS $$
+  SELECT max(writer) FROM @mirror@.receipts WHERE place = '0/0' AND xmin = xid(writer) AND @mirror@.writes_receipts()
+$$;
+
 -- Receipts start with the installation, and again after a crash or failover has emptied the table.
 CREATE OR REPLACE FUNCTION @mirror@.tend_receipts () RETURNS void LANGUAGE sql AS $$
-  INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), '0/0' WHERE NOT EXISTS (SELECT FROM @mirror@.receipts WHERE place = '0/0');
+  INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), '0/0' WHERE @mirror@.receipts_start() IS NULL AND @mirror@.writes_receipts();
   DELETE FROM @mirror@.receipts
   WHERE place > '0/0' AND place < (SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = '@mirror@')
 $$;
 
 -- The stream gives only the low half of a transaction's id. No row means that its commit is not yet visible.
 CREATE OR REPLACE FUNCTION @mirror@.receipts_of (id bigint) RETURNS TABLE (required boolean, places bigint[]) LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM @mirror@.receipts WHERE place = '0/0' AND writer < whole),
+  SELECT @mirror@.receipts_start() < whole IS TRUE,
     ARRAY(SELECT (place - '0/0')::bigint FROM @mirror@.receipts WHERE writer = whole)
   FROM pg_current_snapshot() now, CAST(pg_snapshot_xmax(now)::text AS bigint) next,
     CAST((next + (id - next)::bit(32)::int)::text AS xid8) whole
