@@ -7,6 +7,7 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Readiness;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
@@ -77,6 +78,41 @@ class ApplicationWinsTest extends OnEachVersion {
         rig.sql("ALTER TABLE listed ADD PRIMARY KEY (id); UPDATE listed SET v = 3");
         Eventually.until(
                 "it is back", () -> List.of("1|3").equals(rig.contents().get("listed")));
+    }
+
+    @Test
+    void anIdentitysIndexIsKnownUnderANewName() throws IOException {
+        rig.sql(INDEXED.replace("#", "listed"), INDEXED.replace("#", "t"));
+        rig.start();
+        rig.sql(
+                "ALTER INDEX listed_id_key RENAME TO listed_key",
+                "CREATE PUBLICATION partner FOR TABLE listed (id); UPDATE listed SET v = 2",
+                "REINDEX INDEX CONCURRENTLY t_id_key",
+                "ALTER TABLE t RENAME CONSTRAINT t_id_key TO t_key");
+        rig.stopCapture();
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        assertThat(rig.query("SELECT indexrelid::regclass FROM pg_index WHERE indisreplident"))
+                .containsExactly("listed_key", "t_key");
+    }
+
+    @Test
+    void updatesGoOnIfItsIndexIsDroppedWithDeferredChecksToCome() throws IOException {
+        rig.sql(
+                KEYED.replace("#", "t"),
+                "CREATE TABLE ids (id int PRIMARY KEY); INSERT INTO ids VALUES (1), (2)",
+                "ALTER TABLE t ADD FOREIGN KEY (id) REFERENCES ids INITIALLY DEFERRED");
+        rig.start();
+        rig.stopCapture();
+        rig.sql("INSERT INTO t VALUES (2, 2); DROP INDEX t_wide; UPDATE t SET v = 3");
+        long updated = rig.endOfLog();
+        rig.startCapture();
+        rig.assertMirrored();
+        Snapshot then = rig.at(updated);
+        assertThat(MirrorRig.isReadable(then, MirrorRig.table(then, "t")))
+                .as("it is served without the update")
+                .isFalse();
     }
 
     @Test
@@ -156,6 +192,22 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
+    void anOwnerWhoIsTheMirrorsRoleKeepsItsPrivilegesOnColumns() {
+        Roles.install(rig, false);
+        Roles.as(
+                rig,
+                "mirror",
+                "CREATE UNLOGGED TABLE ledger (id int PRIMARY KEY, note text); INSERT INTO ledger VALUES (1)",
+                "REVOKE UPDATE ON ledger FROM mirror; GRANT UPDATE (note) ON ledger TO mirror",
+                "ALTER TABLE ledger SET LOGGED",
+                "UPDATE ledger SET note = 'paid'");
+        assertThat(rig.query("SELECT has_column_privilege('mirror', 'ledger', 'id', 'UPDATE')"))
+                .containsExactly("f");
+        rig.start();
+        rig.assertMirrored();
+    }
+
+    @Test
     void aMigrationCanCreateATablesTriggersAgain() {
         Roles.install(rig, true);
         Roles.as(rig, "owner", "CREATE TABLE docs (id int); CREATE TABLE shadow (LIKE docs)");
@@ -205,6 +257,21 @@ class ApplicationWinsTest extends OnEachVersion {
         Roles.as(rig, "owner", "CREATE TABLE owner.c (id int); ALTER TABLE c SET UNLOGGED");
         Roles.as(rig, "owner", "ALTER TABLE /* nightly */ b -- load\n SET UNLOGGED");
         assertThat(rig.contents()).isEmpty();
+    }
+
+    @Test
+    void aTableCanBeUnloggedHoweverThatIsSpelled() {
+        rig.sql("CREATE TABLE t (id int)");
+        rig.start();
+        for (String words : List.of(
+                " t SET (fillfactor = 50),SET",
+                " public . t SET",
+                " %s.public.t SET".formatted(rig.query("SELECT current_database()").getFirst()),
+                "\"t\"SET",
+                " ONLY (t) SET")) {
+            rig.sql("ALTER TABLE%s UNLOGGED".formatted(words), "ALTER TABLE t SET LOGGED; INSERT INTO t VALUES (1)");
+            rig.assertMirrored();
+        }
     }
 
     @Test

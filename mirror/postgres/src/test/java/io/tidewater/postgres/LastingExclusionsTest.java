@@ -55,6 +55,37 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
+    void aRenamedColumnStaysOutWhenItsTableBecomesAPartition() {
+        rig.sql("""
+                CREATE TABLE cards AS SELECT 1 AS id, 4711 AS pin; CREATE TABLE chips AS SELECT 2 AS id, 4711 AS pin;
+                CREATE TABLE coded (id int, code int) PARTITION BY LIST (id);
+                CREATE TABLE pinned (id int, pin int) PARTITION BY LIST (id);
+                CREATE TABLE boards (id int, pin int) PARTITION BY LIST (id)""");
+        rig.set("source.exclude_columns", "cards.pin,chips.pin");
+        rig.start();
+        rig.sql(
+                "ALTER TABLE cards RENAME pin TO code; ALTER TABLE coded ATTACH PARTITION cards DEFAULT",
+                "ALTER TABLE chips RENAME TO old; ALTER TABLE pinned ATTACH PARTITION old DEFAULT",
+                // A new partition takes nothing from its parent.
+                "CREATE TABLE board (LIKE boards); ALTER TABLE boards ATTACH PARTITION board DEFAULT",
+                "INSERT INTO boards VALUES (3, 13)");
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("coded", List.of("1"), "pinned", List.of("2"), "boards", List.of("3|13")));
+    }
+
+    @Test
+    void soDoesOneWhoseTableIsNewerThanThePattern() {
+        rig.sql("CREATE TABLE cards (pin int); CREATE TABLE coded (id int, code int) PARTITION BY LIST (id)");
+        rig.set("source.exclude_columns", "cards*.pin");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE cards2 AS SELECT 1 AS id, 4711 AS pin",
+                "ALTER TABLE cards2 RENAME pin TO nip; ALTER TABLE cards2 RENAME nip TO code",
+                "ALTER TABLE coded ATTACH PARTITION cards2 DEFAULT");
+        assertThat(rig.contents().get("coded")).containsExactly("1");
+    }
+
+    @Test
     void aColumnStaysOutWhenItsTableBecomesAPartition() {
         rig.sql(
                 "CREATE TABLE everyone (id int PRIMARY KEY, pin int) PARTITION BY LIST (id)",

@@ -1,15 +1,17 @@
 -- What must happen before a statement runs. PostgreSQL tells nothing of it then, so its text is searched. A miss leaves
 -- the statement to fail as it would have, and a false match costs its author's own table a copy.
--- The tables whose names stand between two patterns.
+-- The tables whose names stand between two patterns. In those, a space stands for the end of a keyword.
 CREATE OR REPLACE FUNCTION @mirror@.tables_between (statement text, before text, after text, path name[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
-DECLARE word text := '(?:"(?:[^"]|"")+"|[[:alpha:]_][[:alnum:]_$]*)';
+DECLARE
+  word text := '(?:"(?:[^"]|"")+"|[[:alpha:]_][[:alnum:]_$]*)';
+  gap text := '[[:>:]][[:space:]]*';
 BEGIN
   RETURN QUERY SELECT DISTINCT (
     SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relname = name[cardinality(name)] AND nspname = ANY (CASE cardinality(name) WHEN 1 THEN path ELSE name[1:1] END)
+    WHERE relname = name[cardinality(name)] AND nspname = ANY (CASE cardinality(name) WHEN 1 THEN path ELSE ARRAY[name[cardinality(name) - 1]] END)
     ORDER BY array_position(path, nspname) LIMIT 1)
-  FROM regexp_matches(statement COLLATE "default", format('%s(%s(?:[.]%2$s)?)%s', replace(before, ' ', '[[:space:]]+'), word,
-    replace(after, ' ', '[[:space:]]+')), 'gi') hit, CAST(parse_ident(hit[1]) AS name[]) name;
+  FROM regexp_matches(statement COLLATE "default", format('%s(%s(?:[[:space:]]*[.][[:space:]]*%2$s){0,2})%s',
+    replace(before, ' ', gap), word, replace(after, ' ', gap)), 'gi') hit, CAST(parse_ident(hit[1]) AS name[]) name;
 END $$;
 
 -- Takes a table out of the publication. If it belongs there, it is put back and copied.
@@ -48,7 +50,7 @@ SET
   search_path = pg_catalog,
   pg_temp AS $$
 DECLARE
-  alter_table text := 'alter table (?:if exists )?(?:only )?';
+  alter_table text := 'alter table (?:if exists )?(?:only (?:[(][[:space:]]*)?)?';
   own oid;
 BEGIN
   IF @mirror@.is_own_ddl() THEN
@@ -68,8 +70,8 @@ BEGIN
     -- The second line of a stack quotes the statement that is running.
     own := (SELECT t FROM @mirror@.tables_between(statement, E'^[^\n]*\n[^"\n]*"[[:space:]]*' || alter_table, '', path) t WHERE nested);
     -- PostgreSQL refuses these two on a published table.
-    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, ' (?:[^;]* )?set unlogged', path) t;
-    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, ' [^;]*set expression', path) t
+    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, '[^;]*[[:<:]]set unlogged', path) t;
+    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, '[^;]*[[:<:]]set expression', path) t
     WHERE @mirror@.has_virtual_column(t) OR statement ~* 'virtual';
     -- DETACH PARTITION CONCURRENTLY hides the rows in a first commit, and fires ddl_command_end only in its second.
     -- It cannot run inside another statement, where a deferred trigger may be forbidden.

@@ -49,6 +49,17 @@ BEGIN
   FROM (TABLE direct UNION ALL TABLE generated) every GROUP BY attnum, attname ORDER BY attnum;
 END $$;
 
+-- The hidden columns that a pattern names or has named, by their present names. Null if there are none.
+-- Version 0.3.0 did not note that, so all count that are hidden in a table older than their pattern.
+CREATE OR REPLACE FUNCTION @mirror@.ever_named (part oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (
+  SELECT array_agg((c.hidden).name) FROM @mirror@.hidden_columns(part) c, @mirror@.note(part) note
+  WHERE c.named OR NOT allowed AND (
+    EXISTS (SELECT FROM unnest(note.hidden) h WHERE h.name = ANY (note.named) AND (h.number = (c.hidden).number OR h.name = (c.hidden).name))
+    OR EXISTS (SELECT FROM unnest((c.hidden).patterns) pattern
+      WHERE @mirror@.settings() #> ARRAY['excluded_columns', pattern, 'earlier_tables'] @> to_jsonb(part::bigint))));
+END $$;
+
 -- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of. Null if none has.
 CREATE OR REPLACE FUNCTION @mirror@.excluded_by (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE

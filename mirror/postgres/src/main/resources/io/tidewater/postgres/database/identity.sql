@@ -38,9 +38,11 @@ BEGIN
   IF note.former_identity IS NOT NULL AND (own = 'f' OR (own = 'd' AND note.former_identity <> 'd')) THEN
     -- The owner may have named any index. Before it refused one on an expression, PostgreSQL would run that as the definer.
     own_index := (SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid
-      WHERE indrelid = leaf.oid AND relname = note.former_index AND indexprs IS NULL AND indpred IS NULL
+      WHERE indrelid = leaf.oid AND (relname = note.former_index OR indkey[0:indnkeyatts - 1] = note.former_key)
+        AND indexprs IS NULL AND indpred IS NULL
         AND indisunique AND indimmediate AND indisvalid AND NOT EXISTS (
-          SELECT FROM pg_attribute WHERE attrelid = leaf.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND NOT attnotnull) LIMIT 1);
+          SELECT FROM pg_attribute WHERE attrelid = leaf.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND NOT attnotnull)
+      ORDER BY indkey[0:indnkeyatts - 1] = note.former_key DESC, relname = note.former_index DESC, oid LIMIT 1);
     own := CASE WHEN own_index IS NOT NULL THEN 'i' WHEN note.former_identity = 'n' THEN 'n' ELSE 'd' END;
   END IF;
 END $$;
@@ -100,4 +102,6 @@ BEGIN
   END IF;
   note.former_identity := CASE WHEN needed IS NOT NULL THEN own END;
   note.former_index := CASE WHEN needed IS NOT NULL THEN own_index END;
+  note.former_key := (SELECT indkey[0:indnkeyatts - 1] FROM pg_index JOIN pg_class ON oid = indexrelid
+    WHERE indrelid = leaf.oid AND relname = note.former_index LIMIT 1);
 END $$;

@@ -24,7 +24,7 @@ BEGIN
   INTO tables FROM (
     SELECT oid FROM pg_class WHERE (of_columns <> '{}' OR of_tables <> '{}') AND relkind IN ('r', 'p') AND relpersistence <> 't'
       AND oid >= 16384 AND relnamespace <> '@mirror@'::regnamespace OFFSET 0) c, @mirror@.note(oid) note,
-    jsonb_strip_nulls(jsonb_build_object('last_column', note.last_column, 'excluded_by', @mirror@.excluded_by(oid), 'hidden', (
+    jsonb_strip_nulls(jsonb_build_object('last_column', note.last_column, 'named', note.named, 'excluded_by', @mirror@.excluded_by(oid), 'hidden', (
       SELECT jsonb_agg(DISTINCT h) FROM (
         SELECT number, name, ARRAY(SELECT p FROM unnest(patterns) p WHERE of_columns ? p) AS patterns FROM unnest(note.hidden)
         UNION ALL SELECT (hidden).* FROM @mirror@.hidden_columns(oid) WHERE thoroughly) h WHERE patterns <> '{}'))) entry

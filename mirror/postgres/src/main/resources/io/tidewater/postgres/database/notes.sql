@@ -18,6 +18,12 @@ DO $$ BEGIN
     -- The patterns of source.exclude_tables that have named it, or a table that it was a partition of.
     ALTER TYPE @mirror@.table_note ADD ATTRIBUTE excluded_by text[];
   END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'named') THEN
+    -- The hidden columns that a pattern has named. The others may only share a name with an excluded one.
+    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE named name[],
+      -- The columns of the former index, by which it is found once it is renamed.
+      ADD ATTRIBUTE former_key smallint[];
+  END IF;
 END $$;
 
 -- One note from several in JSON, of which the earlier count for more. What is no note is passed over.
@@ -44,9 +50,13 @@ BEGIN
     IF one.excluded_by IS NOT NULL THEN
       merged.excluded_by := ARRAY(SELECT unnest(merged.excluded_by) UNION SELECT unnest(one.excluded_by));
     END IF;
+    IF one.named IS NOT NULL THEN
+      merged.named := ARRAY(SELECT unnest(merged.named) UNION SELECT unnest(one.named));
+    END IF;
     IF merged.former_identity IS NULL THEN
       merged.former_identity := one.former_identity;
       merged.former_index := one.former_index;
+      merged.former_key := CASE WHEN one.relation = relation THEN one.former_key END;
     END IF;
   END LOOP;
   RETURN merged;

@@ -1,14 +1,21 @@
 -- Makes PostgreSQL log a table's changes.
 -- Runs a statement that needs a privilege which the table's owner may have given up, as for a ledger without UPDATE.
 CREATE OR REPLACE FUNCTION @mirror@.run_with (relation regclass, privilege text, statement text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE mark tid;
+DECLARE
+  mark tid;
+  regrants text;
 BEGIN
   IF has_table_privilege(relation, privilege) IS NOT FALSE THEN
     EXECUTE statement;
     RETURN;
   END IF;
   mark := @mirror@.begin_own_ddl();
-  EXECUTE format('GRANT %1$s ON %2$s TO CURRENT_USER; %3$s; REVOKE %1$s ON %2$s FROM CURRENT_USER', privilege, relation, statement);
+  -- Revoking it takes it from each column too, and this role may be the application's.
+  SELECT string_agg(format('GRANT %s (%I) ON %s TO CURRENT_USER%s;', privilege, attname, relation,
+    CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), '') INTO regrants
+  FROM pg_attribute JOIN pg_class c ON c.oid = attrelid, aclexplode(attacl)
+  WHERE attrelid = relation AND NOT attisdropped AND privilege_type = privilege AND grantor = relowner AND pg_get_userbyid(grantee) = current_user;
+  EXECUTE format('GRANT %1$s ON %2$s TO CURRENT_USER; %3$s; REVOKE %1$s ON %2$s FROM CURRENT_USER; %4$s', privilege, relation, statement, regrants);
   PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
@@ -84,8 +91,9 @@ BEGIN
       -- A table that has become a partition brings the values of its excluded columns along.
       note.hidden := note.hidden || (SELECT array_agg(DISTINCT (attnum, attname, (hidden).patterns)::@mirror@.hidden_column)
         FROM unnest(parts[2:]) other, @mirror@.hidden_columns(other) JOIN pg_attribute ON attrelid = root AND attname = (hidden).name
-        WHERE named AND attnum NOT IN (SELECT number FROM unnest(note.hidden)));
+        WHERE attnum NOT IN (SELECT number FROM unnest(note.hidden)) AND attname = ANY (@mirror@.ever_named(other)));
     END IF;
+    note.named := CASE WHEN note.hidden IS NOT NULL THEN @mirror@.ever_named(part.oid) END;
     note.last_column := CASE WHEN @mirror@.settings() -> 'excluded_columns' <> '{}' AND (wanted OR cardinality(note.hidden) > 0)
       THEN part.relnatts END;
     -- What is remembered needs no trigger.
@@ -100,10 +108,13 @@ BEGIN
     IF wanted AND part.oid = root THEN
       PERFORM @mirror@.warn_of_withheld(root, known);
     END IF;
-    unfit := unfit OR (wanted AND NOT published AND @mirror@.lacks_identity(part.oid));
+    unfit := unfit OR (wanted AND @mirror@.lacks_identity(part.oid));
   END LOOP;
-  -- Its identity could not be set in this transaction.
-  IF unfit THEN PERFORM @mirror@.unpublish(root, true); END IF;
+  -- Its identity could not be set in this transaction, so the log will lack its changes for a while.
+  IF unfit THEN
+    PERFORM @mirror@.unpublish(root, true);
+    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', root::bigint));
+  END IF;
   PERFORM @mirror@.end_own_ddl(mark);
 END $$;
 
