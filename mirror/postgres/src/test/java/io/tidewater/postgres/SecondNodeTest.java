@@ -86,17 +86,19 @@ class SecondNodeTest extends OnEachVersion {
     }
 
     @Test
-    void aNodeThatFreezesInATransactionLosesTheLease() {
+    void aNodeThatFreezesInATransactionLosesTheLease() throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.stopCapture();
         try (SlotLease lease = SlotLease.take(Database.of(rig.config())).orElseThrow()) {
             Thread.getAllStackTraces().keySet().stream()
                     .filter(thread -> thread.getName().equals("postgres-lease"))
                     .forEach(Thread::interrupt);
-            lease.link().run("BEGIN");
-            Eventually.until("another takes it", () -> {
-                Optional<SlotLease> next = SlotLease.take(Database.of(rig.config()));
-                next.ifPresent(SlotLease::close);
-                return next.isPresent();
-            });
+            // As a resume does.
+            lease.link().run(lease.link().named("BEGIN; LOCK @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE"));
+            rig.sql("INSERT INTO t VALUES (1)");
+            rig.startCapture();
+            rig.assertMirrored();
         }
     }
 
