@@ -21,6 +21,7 @@ import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.postgres.disk.JournaledMap;
 import io.tidewater.postgres.disk.RecentValues;
 import io.tidewater.postgres.stream.SlotReader;
+import io.tidewater.postgres.stream.UnreadableNotice;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirrorWriter;
 import io.tidewater.postgres.tables.MirroredTable;
@@ -286,7 +287,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
         try {
             current.read(patience);
-        } catch (SlotReader.Undecodable e) {
+        } catch (SlotReader.Undecodable | UnreadableNotice e) {
             throw loseLog(String.valueOf(e.getMessage()));
         } catch (DatabaseException e) {
             throw e.isMissingLog() ? loseLog(LOG_DROPPED) : e;

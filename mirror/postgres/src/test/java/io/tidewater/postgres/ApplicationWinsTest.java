@@ -266,7 +266,8 @@ class ApplicationWinsTest extends OnEachVersion {
         for (String words : List.of(
                 " t SET (fillfactor = 50),SET",
                 " public . t SET",
-                " %s.public.t SET".formatted(rig.query("SELECT current_database()").getFirst()),
+                " %s.public.t SET"
+                        .formatted(rig.query("SELECT current_database()").getFirst()),
                 "\"t\"SET",
                 " ONLY (t) SET")) {
             rig.sql("ALTER TABLE%s UNLOGGED".formatted(words), "ALTER TABLE t SET LOGGED; INSERT INTO t VALUES (1)");

@@ -55,6 +55,14 @@ class ForgeryAcrossACrashTest {
     }
 
     @Test
+    void aForgeryFromBeforeItThatIsNoNoticeDoesNotStopCapture() throws Exception {
+        forge("'hello'::text");
+        rig.sql("INSERT INTO t VALUES (2)");
+        crashAndResume();
+        rig.assertMirrored();
+    }
+
+    @Test
     @KnownBug(value = "A forged notice that is unread at a crash of PostgreSQL counts", failsWith = "the table's id")
     void aForgeryFromBeforeItDoesNotCount() throws Exception {
         forge();
@@ -63,11 +71,15 @@ class ForgeryAcrossACrashTest {
     }
 
     private void forge() {
+        forge("json_build_object('kind', 'rewritten', 'oid', 't'::regclass::bigint)::text");
+    }
+
+    private void forge(String content) {
         Roles.as(
                 rig,
                 "reader",
-                "SELECT pg_logical_emit_message(true, prefix, json_build_object('kind', 'rewritten', 'oid', 't'::regclass::bigint)::text) FROM %s.secret"
-                        .formatted(Database.of(rig.config()).name()));
+                "SELECT pg_logical_emit_message(true, prefix, %s) FROM %s.secret"
+                        .formatted(content, Database.of(rig.config()).name()));
     }
 
     private void crashAndResume() throws Exception {

@@ -21,6 +21,13 @@ public final class Receipts implements AutoCloseable {
     /** A commit is in the log before it is visible, and for long if it waits for a standby. */
     private static final RetryPolicy UNTIL_VISIBLE = RetryPolicy.doubling(Duration.ofMillis(1), Duration.ofMillis(100));
 
+    public enum Verdict {
+        GENUINE,
+        FORGED,
+        /** The receipts of its time are lost, or none were written. */
+        UNKNOWN
+    }
+
     private record OfTransaction(int id, boolean required, Set<Long> places) {}
 
     private final Links links;
@@ -48,8 +55,8 @@ public final class Receipts implements AutoCloseable {
         return link.number("SELECT '@mirror@.receipts'::regclass::bigint");
     }
 
-    /** Whether the message at this place in the log is genuine. Its transaction must have committed. */
-    public boolean cover(int transaction, long place) {
+    /** Judges the message at this place in the log. Its transaction must have committed. */
+    public Verdict judge(int transaction, long place) {
         if (last == null || last.id() != transaction) {
             waitingSinceNanos = System.nanoTime();
             last = UNTIL_VISIBLE
@@ -57,7 +64,10 @@ public final class Receipts implements AutoCloseable {
                     .getFirst();
             waitingSinceNanos = null;
         }
-        return !last.required() || last.places().contains(place);
+        if (last.places().contains(place)) {
+            return Verdict.GENUINE;
+        }
+        return last.required() ? Verdict.FORGED : Verdict.UNKNOWN;
     }
 
     private List<OfTransaction> read(int transaction) {

@@ -150,10 +150,18 @@ public final class ChangeDecoder {
     }
 
     void notice(LoggedNotice logged) {
-        if (alreadyPublished || logged.isTick() || !receipts.cover(transaction, logged.place)) {
+        if (alreadyPublished || logged.isTick()) {
             return;
         }
-        switch (logged.notice()) {
+        switch (receipts.judge(transaction, logged.place)) {
+            case GENUINE -> follow(logged.notice());
+            case UNKNOWN -> follow(logged.doubtfulNotice());
+            case FORGED -> {}
+        }
+    }
+
+    private void follow(Notice notice) {
+        switch (notice) {
             case Notice.Described described -> upkeep.describe(described);
             case Notice.Renamed renamed -> upkeep.renamed(renamed);
             case Notice.Rewritten(long oid) -> {

@@ -1,6 +1,7 @@
 package io.tidewater.postgres.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.tidewater.base.Json;
 import io.tidewater.base.UserError;
@@ -44,6 +45,15 @@ final class LoggedNotice {
             throw new UserError("The log holds a definition that is too large for capture.heap. Raise that setting.");
         }
         return Json.parse(content, Notice.class);
+    }
+
+    /** For one whose receipt cannot be had. */
+    Notice doubtfulNotice() {
+        try {
+            return requireNonNull(notice());
+        } catch (RuntimeException e) {
+            throw new UnreadableNotice(e);
+        }
     }
 
     /**
