@@ -2,6 +2,7 @@ package io.tidewater.consensus;
 
 import static io.tidewater.testkit.Eventually.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Role;
@@ -168,6 +169,9 @@ final class TestGroup implements AutoCloseable {
         if (unanswered.isEmpty()) {
             return appends.getFirst().join().index();
         }
+        assertThat(leadership.isActive())
+                .as("a leader that failed an append still leads")
+                .isFalse();
         ListMachine successor = machines[leader()];
         List<String> lost = new ArrayList<>(unanswered);
         lost.removeAll(successor.words());

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 final class PatientClient implements ObjectStore {
     private final ObjectStore client;
     private final Set<String> created = ConcurrentHashMap.newKeySet();
+    private volatile boolean leftUploadOpen;
 
     PatientClient(ObjectStore client) {
         this.client = client;
@@ -33,6 +34,9 @@ final class PatientClient implements ObjectStore {
             unanswered.compareAndSet(false, attempt instanceof CreateResult.Unknown);
             return attempt.definite();
         });
+        if (unanswered.get()) {
+            leftUploadOpen = true;
+        }
         if (unanswered.get() && !created.contains(key) && Arrays.equals(get(key).orElseThrow(), bytes)) {
             result = new CreateResult.Created();
         }
@@ -40,6 +44,11 @@ final class PatientClient implements ObjectStore {
             created.add(key);
         }
         return result;
+    }
+
+    /** Whether an attempt to create got no answer, so that the store may still hold its bytes. */
+    boolean leftUploadOpen() {
+        return leftUploadOpen;
     }
 
     @Override

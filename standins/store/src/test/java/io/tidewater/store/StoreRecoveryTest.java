@@ -141,7 +141,14 @@ class StoreRecoveryTest {
                 var client = store.client();
                 var namespace = new NamespaceClient(store.config)) {
             put(client, 0, 2);
-            assertThat(new PatientClient(client).create("0", new byte[5])).isInstanceOf(CreateResult.Exists.class);
+            store.awaitCopies(2);
+            var loser = new PatientClient(client);
+            assertThat(loser.create("0", new byte[5])).isInstanceOf(CreateResult.Exists.class);
+            // Each removal is seen before awaitCopies, which would itself remove bytes that the namespace does not know.
+            until(
+                    "the loser's bytes are gone",
+                    () -> loser.leftUploadOpen()
+                            || IntStream.range(0, 3).allMatch(node -> store.blobs(node).size() == 2));
             store.awaitCopies(2);
             store.stop(2);
             Path orphan = store.blobs(2).getFirst();
@@ -164,6 +171,7 @@ class StoreRecoveryTest {
                 }
             });
             store.start(2);
+            assertThat(orphan).doesNotExist();
             store.awaitCopies(1);
             assertHolds(client, 1);
         }

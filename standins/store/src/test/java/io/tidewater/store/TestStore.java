@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import static io.tidewater.testkit.Eventually.until;
 
+import com.google.common.collect.Maps;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,9 +60,15 @@ final class TestStore implements AutoCloseable {
                     node,
                     Measured.start(new NodeContext(config, spec(node), false, Environment.SYSTEM), StoreNode::start));
         }
-        until(
-                "all nodes serve",
-                () -> running.values().stream().allMatch(node -> node.report().serving()));
+        await("all nodes serve", () -> running.values().stream().allMatch(node -> node.report().serving()));
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        try {
+            until(what, condition);
+        } catch (AssertionError e) {
+            throw new AssertionError(e.getMessage() + ": " + Maps.transformValues(running, Node::report), e);
+        }
     }
 
     void stop(int... nodes) {
@@ -95,7 +103,7 @@ final class TestStore implements AutoCloseable {
     /** Waits until the running nodes hold three copies of each object and nothing else, each where it belongs. */
     void awaitCopies(int objects) {
         try (var namespace = new NamespaceClient(config)) {
-            until(
+            await(
                     "there are three copies of each object",
                     () -> objects() == objects
                             && isBalanced()
