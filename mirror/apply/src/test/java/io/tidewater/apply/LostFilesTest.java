@@ -72,6 +72,42 @@ class LostFilesTest {
         assertThat(check()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80})
+    void changesLostBeforeTheirMergeCostOnlyTheirTable(int batchesUntilTheDrop) {
+        var sound = new Orders(2, Orders.Keying.TEXT, 6, 2);
+        Runnable tradeInSound =
+                () -> mirror.batches.publish(List.of(), List.of(sound.next(mirror.batches, 10, 3, 5, 3)));
+        mirror.batches.define(List.of(sound.table));
+        tradeInSound.run();
+        trade();
+        mirror.objects.delete(mirror.batches
+                .last()
+                .tables()
+                .getFirst()
+                .segments()
+                .getFirst()
+                .file()
+                .object());
+        tradeInSound.run();
+        assertThatThrownBy(mirror::round).isInstanceOf(MissingFileException.class);
+        assertThat(lostTables.ids()).containsExactly(1);
+
+        IntStream.range(0, batchesUntilTheDrop).forEach(_ -> tradeInSound.run());
+        Position next = new Position(mirror.batches.last().through().value() + 1);
+        mirror.batches.publish(List.of(new SchemaChange.Drop(next, 1)), List.of());
+        tradeInSound.run();
+        mirror.clock.sleep(Duration.ofMinutes(1));
+        mirror.worker.step(Duty.COMPACT_CHANGES);
+        mirror.round();
+
+        assertThat(mirror.state().applied().position())
+                .isEqualTo(mirror.batches.last().through());
+        assertThat(sound.actual(mirror)).isEqualTo(sound.expected());
+        assertThat(lostTables.ids()).isEmpty();
+        assertThat(check()).isEmpty();
+    }
+
     @Test
     void aFencedCommitterTakesNothingForLost() {
         String object = firstFile();

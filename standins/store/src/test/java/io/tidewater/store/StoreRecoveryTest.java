@@ -144,11 +144,13 @@ class StoreRecoveryTest {
             store.awaitCopies(2);
             var loser = new PatientClient(client);
             assertThat(loser.create("0", new byte[5])).isInstanceOf(CreateResult.Exists.class);
-            // Each removal is seen before awaitCopies, which would itself remove bytes that the namespace does not know.
+            // Each removal is seen before awaitCopies, which would itself remove bytes that the namespace does not
+            // know.
             until(
                     "the loser's bytes are gone",
                     () -> loser.leftUploadOpen()
-                            || IntStream.range(0, 3).allMatch(node -> store.blobs(node).size() == 2));
+                            || IntStream.range(0, 3)
+                                    .allMatch(node -> store.blobs(node).size() == 2));
             store.awaitCopies(2);
             store.stop(2);
             Path orphan = store.blobs(2).getFirst();

@@ -60,7 +60,9 @@ final class TestStore implements AutoCloseable {
                     node,
                     Measured.start(new NodeContext(config, spec(node), false, Environment.SYSTEM), StoreNode::start));
         }
-        await("all nodes serve", () -> running.values().stream().allMatch(node -> node.report().serving()));
+        await(
+                "all nodes serve",
+                () -> running.values().stream().allMatch(node -> node.report().serving()));
     }
 
     private void await(String what, BooleanSupplier condition) {

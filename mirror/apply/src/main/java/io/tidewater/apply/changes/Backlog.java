@@ -7,6 +7,7 @@ import io.tidewater.base.Position;
 import io.tidewater.log.Chain;
 import io.tidewater.log.DamagedLogException;
 import io.tidewater.log.Entry;
+import io.tidewater.log.LogSlot;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
@@ -82,6 +83,16 @@ final class Backlog {
             segments += batches.get(count).segments();
         }
         return List.copyOf(batches.subList(0, count));
+    }
+
+    /** The batches up to one that has been published, however many they are. */
+    List<Batch> through(LogSlot last) {
+        while (read.batch().isBefore(last)) {
+            metalog.read(read.batch().next(), ENTRIES_AT_ONCE).forEach(this::add);
+        }
+        return batches.stream()
+                .takeWhile(batch -> batch.span().end().batch().isAtOrBefore(last))
+                .toList();
     }
 
     void take(List<Batch> round) {

@@ -9,8 +9,11 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.Chain;
+import io.tidewater.log.LogSlot;
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
+import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
@@ -47,6 +50,11 @@ public final class ChangeCompactor {
 
     /** A round that has started and is not published. */
     private record Round(Work work, int failures, Staging staging, CompletableFuture<Span> merged) {
+        boolean lacksFile() {
+            Throwable failure = merged.exceptionNow();
+            return failure instanceof MissingFileException || failure instanceof CorruptDataException;
+        }
+
         Stream<Change> changes() {
             return Stream.of(
                     new Change.Compacted(merged.resultNow()),
@@ -62,6 +70,7 @@ public final class ChangeCompactor {
     private final SegmentMerger merger;
     private final Backlog backlog;
     private final RoundSchedule schedule;
+    private final LostChanges lostChanges;
     private final List<Round> rounds = new CopyOnWriteArrayList<>();
 
     public ChangeCompactor(
@@ -72,6 +81,7 @@ public final class ChangeCompactor {
         this.merger = merger;
         backlog = new Backlog(bench, metalog, committer.state().compacted());
         schedule = new RoundSchedule(bench, backlog, interval);
+        lostChanges = new LostChanges(bench, committer, metalog);
     }
 
     /** The newest batch known to be in the metalog. */
@@ -111,21 +121,29 @@ public final class ChangeCompactor {
     }
 
     private boolean start(List<Backlog.Batch> batches) {
-        List<Span> spans = Lists.transform(batches, Backlog.Batch::span);
-        long weight = spans.stream()
-                .flatMap(Span::segments)
-                .mapToLong(SegmentMerger::weightWithOutput)
-                .sum();
-        if (batches.isEmpty() || !hasRoomFor(weight)) {
+        if (batches.isEmpty() || !hasRoomFor(weight(batches))) {
             return false;
         }
-        MirrorState state = committer.state();
-        Iterable<Span> unpublished =
-                Iterables.concat(Lists.transform(rounds, round -> round.work().spans()));
-        Schemas schemas = Schemas.after(state, Iterables.concat(state.pending().values(), unpublished, spans));
+        Work work = work(rounds, batches);
         schedule.started(batches);
-        rounds.add(launch(new Work(batches, schemas, weight), 0));
+        rounds.add(launch(work, 0));
         return true;
+    }
+
+    private Work work(List<Round> earlier, List<Backlog.Batch> batches) {
+        MirrorState state = committer.state();
+        Iterable<Span> spans = Iterables.concat(
+                state.pending().values(),
+                Iterables.concat(Lists.transform(earlier, round -> round.work().spans())),
+                Lists.transform(batches, Backlog.Batch::span));
+        return new Work(batches, Schemas.after(state, spans), weight(batches));
+    }
+
+    private static long weight(List<Backlog.Batch> batches) {
+        return batches.stream()
+                .flatMap(batch -> batch.span().segments())
+                .mapToLong(SegmentMerger::weightWithOutput)
+                .sum();
     }
 
     private Round launch(Work work, int failures) {
@@ -154,11 +172,34 @@ public final class ChangeCompactor {
                 .filter(round -> round.merged().isCompletedExceptionally())
                 .toList();
         failed.forEach(round -> Throwables.throwIfInstanceOf(round.merged().exceptionNow(), Error.class));
+        Optional<LogSlot> endOfLoss = failed.stream()
+                .findFirst()
+                .filter(round -> round.equals(rounds.getFirst()) && round.lacksFile())
+                .flatMap(round -> lostChanges.endOfLoss(
+                        round.work().schemas().stretches(round.work().spans())));
+        if (endOfLoss.isPresent()) {
+            joinRoundsThrough(endOfLoss.get());
+            return;
+        }
         for (Round round : failed) {
             round.staging().close();
             rounds.set(rounds.indexOf(round), launch(round.work(), round.failures() + 1));
         }
         failed.forEach(round -> bench.join(round.merged()));
+    }
+
+    /** Replaces all rounds by one that goes on to this batch at least. */
+    private void joinRoundsThrough(LogSlot last) {
+        List<Backlog.Batch> more = backlog.through(last);
+        rounds.forEach(round -> bench.join(round.merged().handle((_, _) -> "")));
+        Work work = work(
+                List.of(),
+                Stream.concat(rounds.stream().flatMap(round -> round.work().batches().stream()), more.stream())
+                        .toList());
+        rounds.forEach(round -> round.staging().close());
+        rounds.clear();
+        schedule.started(more);
+        rounds.add(launch(work, 0));
     }
 
     /** A round that is too heavy to have company keeps within the limits by itself. A failed one keeps its room for the retry. */

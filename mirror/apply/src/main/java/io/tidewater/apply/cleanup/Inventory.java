@@ -5,11 +5,8 @@ import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.Retries;
-import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.Metalog;
-import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.Change;
-import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -112,8 +109,9 @@ public final class Inventory {
                     .forEach(use -> worst.merge(use.tableId(), use, FileUse::worse));
         }
         // A copy of the table ends its feed, so a listing alone must not cause one.
-        List<FileUse> lost =
-                worst.values().stream().filter(use -> !canRead(use)).toList();
+        List<FileUse> lost = worst.values().stream()
+                .filter(use -> !bench.holds(use.object(), use.leastSize()))
+                .toList();
         Set<String> absent = before.uses().keySet().stream()
                 .filter(key -> isDue.test(key) && !sizes.containsKey(key))
                 .collect(Collectors.toSet());
@@ -128,15 +126,6 @@ public final class Inventory {
             lost.forEach(use -> losses.merge(use.tableId(), use, FileUse::worse));
         }
         walkedThrough.put(prefix, last);
-    }
-
-    private boolean canRead(FileUse use) {
-        try {
-            new Extent(use.object(), Math.max(0, use.leastSize() - 1), 1).read(bench.environment(), bench.store());
-            return true;
-        } catch (MissingFileException | CorruptDataException _) {
-            return false;
-        }
     }
 
     private static Stream<Change> withoutRuns(TableState table, Set<String> absent) {

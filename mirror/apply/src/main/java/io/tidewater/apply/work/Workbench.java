@@ -8,7 +8,10 @@ import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.Extent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +81,16 @@ public final class Workbench {
 
     public Optional<byte[]> get(String key) {
         return Retries.call(environment, () -> store.get(key));
+    }
+
+    /** Whether the object is there, with at least so many bytes. */
+    public boolean holds(String object, long leastSize) {
+        try {
+            new Extent(object, Math.max(0, leastSize - 1), 1).read(environment, store);
+            return true;
+        } catch (MissingFileException | CorruptDataException _) {
+            return false;
+        }
     }
 
     public List<String> list(String prefix, String after, int limit) {

@@ -1,0 +1,14 @@
+# A lost object of changes stopped apply for all tables, for good
+
+**Found by** a tester (a model) who read the fix of W26.
+
+**How it showed.** Objects under `changes/` were deleted before apply had merged them. `status` said "Cannot compact the change logs", no table was copied again, and `applied` stood still.
+
+**Cause.** `Inventory` checks what the state names, and only the metalog names such an object. Rounds are published in order, so the one that needed it held up all others.
+
+**Fix.** When the oldest round cannot read a file, `LostChanges` finds the tables whose objects are missing or cut short, proves that the committer is not fenced, and stores their markers.
+Once later batches drop those tables, `ChangeCompactor` makes one round that reaches them. A round never reads the changes of a table that it drops, so nothing else is left out.
+
+**Test.** `LostFilesTest.changesLostBeforeTheirMergeCostOnlyTheirTable`, which fails without the fix and compares a second table's rows. On a cluster the case above now ends healthy and equal to PostgreSQL.
+
+**Cost.** That one round is as large as the backlog up to the drop. With the built-in source the object must still come from a backup.
