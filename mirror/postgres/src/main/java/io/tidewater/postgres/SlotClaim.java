@@ -26,7 +26,7 @@ public final class SlotClaim {
                         .isEmpty()) {
             throw new UserError(
                     link.named(
-                            "The store is empty, but the replication slot @mirror@ holds log for a mirror that has been running. Check store.url. If that mirror is gone for good, run `tidewater postgres uninstall` and `tidewater postgres install`."));
+                            "The store is empty, but the replication slot @mirror@ holds log for a mirror that has been running. Check store.url. If that mirror is gone for good, run SELECT pg_drop_replication_slot('@mirror@') in the database, and then `tidewater up`. Uninstalling would also forget what exclusions have withheld."));
         }
     }
 

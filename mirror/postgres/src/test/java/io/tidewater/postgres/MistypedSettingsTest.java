@@ -6,12 +6,17 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Slot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.MemoryStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A slip in the cluster's file must cost neither the slot nor a table's feed. */
@@ -34,6 +39,33 @@ class MistypedSettingsTest extends OnEachVersion {
         rig.set("source.tables", "expected,public.*");
         rig.startCapture();
         assertThat(rig.assertMirrored().tables()).isEqualTo(tables);
+    }
+
+    @Test
+    void whatWasExcludedAndRenamedStaysOutOfANewStore() throws IOException {
+        rig.sql(
+                "CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE keys AS SELECT 'hidden' AS key");
+        rig.set("source.exclude_columns", "users.password");
+        rig.set("source.exclude_tables", "keys");
+        rig.start();
+        rig.sql("ALTER TABLE users RENAME password TO legacy; ALTER TABLE keys RENAME TO keys_old");
+        rig.stopCapture();
+        assertThat(firstWord(new MemoryStore())).contains("pg_drop_replication_slot");
+
+        rig.store.list("", "", 10_000).forEach(object -> rig.store.delete(object.key()));
+        try (Link link = Database.of(rig.config()).connect()) {
+            Slot.drop(link);
+            rig.startCapture();
+            Eventually.until("the copy is done", () -> rig.report().serving());
+            assertThat(rig.contents()).isEqualTo(Map.of("users", List.of("1")));
+
+            rig.stopCapture();
+            Installation.uninstall(link, _ -> {});
+        }
+        rig.install();
+        assertThat(firstWord(new MemoryStore())).contains("names 'keys', which the database does not have");
+        rig.set("source.exclude_tables", "keys_old");
+        assertThat(firstWord(new MemoryStore())).contains("names 'users.password', which the database does not have");
     }
 
     @Test

@@ -70,14 +70,25 @@ public final class Exclusions {
                 memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
             }
         }
-        if (record.containsKey("excluded_columns")) { // Installing again has taken the patterns on trust.
+        if (record.containsKey("excluded_columns") || catalog.tables().isEmpty()) {
+            // Installing again has taken the patterns on trust, and a new store has no record that vouches for them.
             InstalledSettings.requireMatches(
                     link,
                     config,
-                    (field, item) -> link.test("SELECT jsonb_exists(?::jsonb, ?)", record.get(field), item));
+                    (field, item) ->
+                            link.test("SELECT jsonb_exists(?::jsonb, ?)", record.getOrDefault(field, "{}"), item)
+                                    || withholdsBy(link, field, item));
         }
         record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
         link.update("SELECT @mirror@.recall(?::jsonb, ?)", Json.text(memory), sameDatabase);
+    }
+
+    private static boolean withholdsBy(Link link, String field, String pattern) {
+        String lists = field.equals("excluded_tables") ? "$.*.excluded_by" : "$.*.hidden[*].patterns";
+        return link.test(
+                "SELECT EXISTS (SELECT FROM jsonb_path_query(@mirror@.remembered(), ?::jsonpath) list WHERE jsonb_exists(list, ?))",
+                lists,
+                pattern);
     }
 
     private record Hidden(int number, String name, List<String> patterns) {}
