@@ -15,3 +15,5 @@ with a catalog that asks for the grant before it tells anything. Types that only
 **Cost.** A statement of a user other than the owner that fails in translation is translated once more. That a table exists still shows, as in PostgreSQL.
 
 **Runs.** 22 of the 25 cases of `SourceDescriptionIT` failed before this and the catalog were mended. The outside check `ungranted-table-described` holds.
+
+**Tried to break it.** Thirty statements as a user of one table and three views: `EXPLAIN`, `COPY`, cursors, column aliases, natural joins, unused `WITH` queries, a view over an invoker's view, casts to hidden enums, and the catalogs. None named a column, label or comment of an ungranted table, except that `EXPLAIN` of a granted view names the table and columns that it scans. `ungranted-table-described` holds.

@@ -9,3 +9,5 @@
 **Fix.** Every notice that leaves a view without a definition makes capture print it. A view that is too large for a notice had no definition either, and so gave `55000` for good. It now has one without a text, and gets `0A000` with the reason.
 
 **Test.** `ViewDescriptionTest.aViewIsDescribedAgainAfterDdlThatChangedNothing`, which failed before.
+
+**Tried to break it.** After `ADD VALUE IF NOT EXISTS`, a label renamed and back in one transaction, an unchanged view replaced under `REPEATABLE READ`, and a column added and dropped again, both views gave PostgreSQL's rows 4 s later.

@@ -11,3 +11,5 @@
 **Test.** `ViewsIT.viewsThatMultiplyAreRefusedAndKeepNobodyFromRevoking`. Before, it failed after a minute, at the read of the deepest view.
 
 **Cost.** The limit of 1,000.
+
+**Tried to break it.** With 30 doubling views, a chain of 300 and 40 that group, `user revoke` took under 5 s on a loaded machine. The deepest doubling view got `54001`, and the others answered. Reading `problem` for all 377 views took 15 s.

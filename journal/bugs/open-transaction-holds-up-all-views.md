@@ -12,3 +12,5 @@ never conflict with each other. Only Tidewater's role can write there, and it ne
 **Test.** `ViewDescriptionTest.anOpenTransactionHoldsUpOnlyTheViewsThatItTouchedAndTheyAreNamed`, which failed before.
 
 **Left.** A view that is itself locked, or whose table is, keeps its last description meanwhile, or is absent if it had none, but [a lost privilege closes it](locked-view-stays-open.md). Reads of other relations do not wait for it.
+
+**Tried to break it.** A revocation did not reach a view whose other table was locked. That is [mended](locked-view-stays-open.md), on versions 15 and 18.

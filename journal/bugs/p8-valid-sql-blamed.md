@@ -14,3 +14,7 @@
 **Tests.** In `DifferentialTest`: `everyAbbreviationOfAZone…`, `everyOverloadOfAKnownFunction…` and `whatWasOnceWrongStaysMended`.
 
 **Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.
+
+**Tried to break it.** Zones as abbreviations, names, offsets and values of a column, and comparisons of rows with subqueries, agreed. About 100 queries from PostgreSQL's grammar found [more valid SQL that was blamed](valid-syntax-called-an-error.md).
+
+**The change to `refused.sql`, judged by a second model.** It is stricter. The three queries that left it are still in `corners.sql`, so they must now get PostgreSQL's answer. The two that joined it were in no corpus before.

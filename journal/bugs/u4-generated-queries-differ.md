@@ -24,3 +24,5 @@ The journal did not keep the first three queries, so we wrote our own from its d
 | 30,000, after both were mended | C | 24,574 | 1,087 | 4,256 | 83 | 0 |
 
 **Open.** That is far from the million that was wanted. The machine was shared, and gave about 150 queries a second.
+
+**Tried to break it.** Siblings of the four errors agreed with PostgreSQL 15. The longer run, half of it in en_US, is in [generated queries](../generated-queries.md).

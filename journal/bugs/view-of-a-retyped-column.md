@@ -9,3 +9,5 @@
 **Fix.** It uses `Column.place`, as the catalog's comments and foreign keys do. Generated and excluded columns are known by their numbers.
 
 **Test.** `ViewsIT.aViewReadsAColumnWhoseTypeWasChanged`, which failed before.
+
+**Tried to break it.** Views by name, by `*` and under column aliases agreed after a column was retyped twice, another with `USING`, and a third dropped and added again, and again after a rename. So did the column's comment. A view whose column is the table's row gets `0A000`.

@@ -10,3 +10,5 @@
 We tried its siblings: `USING` in a left join, a row `IN` a subquery, `IN` a list of columns, `INTERSECT ALL` and `EXCEPT`. All agree.
 
 **Test.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`. Three of its joins failed with the sort keys turned off.
+
+**Tried to break it.** Eleven joins against PostgreSQL 15, on a real cluster: a constant before an array, a row, a slice or `jsonb`, in inner, natural full and left joins, `EXISTS` and `INTERSECT`. All agreed, and `sql-answers` holds.

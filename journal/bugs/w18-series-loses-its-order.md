@@ -14,3 +14,5 @@
 **Cost.** A `LIMIT` without `ORDER BY` over a join that starts with a series or `VALUES` now waits for all rows of the join.
 
 **Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.
+
+**Tried to break it.** Descending, lateral and date series, `VALUES`, `unnest` and a recursion, through `WITH`, views, anti-joins and outer joins, kept PostgreSQL's order. The arms of a `UNION ALL` did not, under `array_agg` or beside a correlated subquery. That is no bug: with default settings, PostgreSQL 15 gave the arms of a union of two tables of 300,000 rows and a constant in the order second, third, first. The manual now says so.

@@ -13,3 +13,5 @@
 **Limit.** Only types that mirrored columns have, and relations that the mirror knows, can hide a name.
 
 **Runs.** 22 of the 25 cases of `SourceDescriptionIT` failed before this and the catalog were mended. The outside check `sql-answers` holds.
+
+**Tried to break it.** With two enums of one name, under three search paths, the empty one among them: casts, `to_regtype`, `format_type`, `pg_type_is_visible`, and stored `regclass` and `regtype` values as text and JSON. All agreed but for [domains](domain-shown-as-its-base.md). Comparing a stored `regclass` or `regtype` gets `0A000`.

@@ -13,3 +13,5 @@ So `HAVING EXISTS (… = max(o.id))` and `(SELECT sum(o.total))` are answered, w
 **Tests.** `DifferentialTest.whatWasOnceWrongStaysMended`, over `corpus/mended.sql`, and `errorsHaveTheSameState` for the places that allow no such aggregate.
 
 **Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.
+
+**Tried to break it.** About 30 queries with an outer aggregate under `FILTER`, `ORDER BY`, `ROLLUP`, windows, `LATERAL` and two levels, or with one that a constant rules out. They agreed, but for one refusal. Sets beside a null and in conditions did not, and are [mended](set-beside-null-keeps-its-rows.md).

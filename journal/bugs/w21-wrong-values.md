@@ -19,3 +19,5 @@
 **Cost.** A query whose grouping sets hold expressions has its select list analyzed twice.
 
 **Runs.** The code before these fixes failed 54 queries of `mended.sql` as it then stood, three of them only because the fix of W17 was turned off. The outside check `sql-answers` went from 8 to 45 of 45.
+
+**Tried to break it.** About 30 grouping sets whose keys are nested, respelt, cast, or used again in `HAVING`, windows and `DISTINCT ON`; mixed forms of `OVERLAPS`; `greatest` after a null in en_US; `USING` across types. No value differed. `GROUP BY DISTINCT` of several sets is refused.

@@ -16,3 +16,5 @@ For a real column that an earlier release made, `0.1` and `'0.1'` can no longer 
 The outside check `source-differs-from-postgresql` holds.
 
 **Cost.** A constant beside a column is worked out once more for each statement, and a message of several statements is parsed twice. Source nodes of 0.3.0 cannot read a table that keeps a written default.
+
+**Tried to break it.** Only the outside check `source-differs-from-postgresql` was run again, and it holds. No new case was tried.

@@ -11,3 +11,5 @@
 **Test.** `ViewsIT.theWholeRowOfAJoinIsRefusedInAView`, which got an answer before.
 
 **Cost.** Such a view cannot be read even while its answer would be right.
+
+**Tried to break it.** The join's row under `count`, in a scalar subquery and in a lateral one was refused. `j.*`, `ROW(j.*)`, `(j).name` and the row of a subquery agreed, those read again also after a column was added and another renamed.

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -103,6 +104,16 @@ class SessionStepsTest {
             })
     void whatWouldGoOtherwiseIsRefused(String steps) throws SQLException {
         assertThat(play(steps).getLast()).isEqualTo("0A000");
+    }
+
+    @Test
+    @KnownBug(
+            value = "A LIMIT does not stop an endless recursion whose rows meet a join or subquery",
+            failsWith = "57014")
+    void aLimitStopsAnEndlessRecursionThatMeetsASubquery() throws SQLException {
+        assertThat(play("""
+                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM r)
+                SELECT i FROM r WHERE NOT EXISTS (SELECT FROM numbers WHERE n = i) LIMIT 1""").getLast()).isEqualTo("[1000]");
     }
 
     @Test
