@@ -17,4 +17,5 @@ The outside check `foreign-message-ends-capture` passes.
 
 **Costs.** The driver's socket is a protected field, which `DriverSocket` reads by reflection. A driver that renames it fails every test that connects.
 A socket factory was no way, since it sits below TLS. The installed functions leave out a view's query past 1 MB; no other way to a notice that large was tried.
-In a database whose encoding allows text without a form in UTF-8, a message with such a prefix should make PostgreSQL's sender fail, and so cost a new copy. That was not tried.
+
+**Tried to break it.** A prefix without a form in UTF-8 forced a new copy, and one a second stopped the mirror. [That is fixed](message-without-a-form-in-utf8.md). After that, a capture of 256 MB passed over a prefix of 50 MB in `WIN1252`. A message near 1 GB was not tried. The outside check holds.

@@ -12,3 +12,5 @@ fails its reads until the value is shortened. Other tables are not affected.
 **Test.** `HardLogTest.whatIsTooLargeStaysAtTheSocket`, which failed without the fix. The outside check `row-past-half-the-heap` failed before it, and passes.
 
 **Cost.** Each such change starts its table's feed anew, even if only an excluded column is large.
+
+**Tried to break it.** In a `WIN1252` database, a capture of 256 MB met excluded values that grow to 75 and 27 MB in UTF-8. It copied that table again, and the rows were right. The outside check holds.

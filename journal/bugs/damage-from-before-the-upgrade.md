@@ -7,3 +7,5 @@
 **Test.** `AuditTest.afterAnUpgradeEveryRowIsComparedOnce` hides one delete in each of two tables, and strips the stored catalog to the fields of 0.3.0.
 
 **Cost.** One read of each table on both sides, over one connection, with a snapshot that lasts as long as the table takes. A table is served until its turn.
+
+**Tried to break it.** Clusters of 0.3.0 on 15 and 18 kept the old name in a `regclass`, and were upgraded. Each copied that table again; on 15 the log shows that this comparison found it, within seconds. On 18 no other table was copied.

@@ -11,3 +11,5 @@
 **Test.** `ReleasedDescriptionTest`, on a description in the form that 0.3.0 printed.
 
 **Cost.** None after the upgrade.
+
+**Tried to break it.** Clusters of 0.3.0 on 15 and 18 were stopped. A partition was dropped, a column added and, on 15, a label renamed, and then they were upgraded. Rows were right, also after further renames. Columns had their `modifier` at the first look, and their `domain` when that was looked at, in tables with and without a key. On 18 that took no copy.

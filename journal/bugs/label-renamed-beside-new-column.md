@@ -11,3 +11,5 @@
 **Test.** `MigrationTest.aTypeThatChangesWhileAColumnIsGivenIt…` holds each side as a prepared transaction.
 
 **Cost.** Such a table's feed starts anew. A resume forgets the renames, so a stale description that commits just after one is put right only when capture describes every table, which it does then.
+
+**Tried to break it.** A field that went by `DROP DOMAIN … CASCADE` left `Respellings` with an old spelling, which cost needless copies. [That is fixed](values-that-ddl-changes-in-passing.md). The seeded migrations found nothing more.

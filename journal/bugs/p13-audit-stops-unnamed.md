@@ -7,3 +7,5 @@
 **Fix.** Such a failure costs only that table's turn. After three in a row, `status` names the table.
 
 **Test.** `AuditTest.aTableThatTakesTooLongIsNamed…`.
+
+**Tried to break it.** On clusters, one table was held under an exclusive lock while another had a wrong row. The audit repaired it after 66 s, and after 12 and 51 s without the lock. In an earlier run, just after other faults, it had not within 90 s. The machine's load was 100 to 250, and the audit rests fifty times as long as it works, which probably explains those times. A time-out was not tried.

@@ -12,3 +12,5 @@
 It tests the cause, since the collapse itself depends on timing. The outside check `loopback-stream-collapses` passes.
 
 **Cost.** One stream over loopback was up to twice as fast with pacing, while it did not collapse. The tests now need iproute2.
+
+**Tried to break it.** Nothing beyond the outside check, which holds.

@@ -14,3 +14,5 @@ A catch-up that fails in any way gives way to the stream, which decides.
 The outside checks `undecodable-commit-stops-forever` and `row-past-1gb-stops-forever` pass.
 
 **Costs.** All feeds start anew. A sender that runs out of memory or disk is retried without end, because the operator can mend that and keep the feeds; dropping the slot is the other way out.
+
+**Tried to break it.** PostgreSQL's senders were cancelled or ended twelve times in a row behind a commit of 300,000 rows. Capture went on without a new copy. But any role could bring one about in [a database without UTF-8](message-without-a-form-in-utf8.md), which is fixed. Both outside checks hold.

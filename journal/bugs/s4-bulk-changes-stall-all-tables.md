@@ -15,3 +15,5 @@ A copy uses it too, and looks 10,000 changes ahead in those that it has held. `R
 **A failed try.** That memory was first keyed by Guava's `HashCode`, whose hash is its first four bytes: here the table's id. Distinct rows then took quadratic time. The outside check found it, and the test now has such rows.
 
 **Costs.** About 15 MB of heap once that many rows without a key have been deleted. With more contents than that in turn, a delete still steps over its own content's tombstones.
+
+**Tried to break it.** A change of key behind such updates [ended capture for good](look-ahead-past-a-new-key.md), which is fixed. One transaction that updated and moved 20,000 rows with large values, and deleted equal rows around a rolled-back savepoint, arrived right. That took 32 s on a machine at a load of over 150. Both outside checks hold.

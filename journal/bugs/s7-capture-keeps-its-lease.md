@@ -18,3 +18,5 @@ The outside checks `broken-leader-keeps-its-place` and `paused-capture-keeps-lea
 so it can no longer finish. A copy of it that takes the table lock passes, and in the project the first test stands in for it.
 
 **Cost.** When a store that all had lost comes back, the second node may win the lease, which costs one resume.
+
+**Tried to break it.** Two capture nodes were paused in turn under writes, just after an attach. The mirror went on each time, and was right. `broken-leader-keeps-its-place` holds. `paused-capture-keeps-lease` cannot finish; a new copy of it that takes the table lock, and asserts the same, holds.

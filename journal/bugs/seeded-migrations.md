@@ -8,7 +8,9 @@
 | 100 to 119 | Seed 116: [a stream without an id](stream-without-an-id-loses-rows.md). |
 | 200 to 224 | Seed 223: the first, for a composite type. Seeds 206 and 207 had the symptoms of the second, and were not traced further. |
 | 300 to 313 and 400 to 411, after those fixes | Nothing, in 17 minutes. |
+| 7000 to 7029 | Nothing, in 24 minutes. |
+| 8000 to 8034, after the fixes of [DDL that changes values in passing](values-that-ddl-changes-in-passing.md) | Nothing, in 32 minutes. |
 
-Half an hour without a finding has not been run.
+The last two rows ran at a load of 100 to 250, so they took few seeds for their time.
 
 `RecoveryTest.catchingUpIsTriedAgain…` failed once meanwhile, at a load of 200: no second catch-up began. One begins only if the backlog is a quarter of the log since the slot's restart point, which small bursts can miss for good. The test now writes in proportion to that log.

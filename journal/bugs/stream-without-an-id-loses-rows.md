@@ -9,3 +9,5 @@
 **Fix.** Streamed transactions are numbered from one.
 
 **Test.** `MirrorWriterTest`, which fails without the fix. Whether PostgreSQL picks that transaction for streaming cannot be steered.
+
+**Tried to break it.** Only by [the seeded migrations](seeded-migrations.md) on fresh seeds, which found nothing.

@@ -11,3 +11,11 @@
 **Failed try.** The queries of a stopped capture first stayed at the gate with their locks, and `VACUUM FULL` waited for good. The gate now sets `client_connection_check_interval`.
 
 **Also.** `RecoveryTest.aLargeTransactionIsHandedOverHalfway…` never asserted a catch-up. It now drives the slot's reader itself, makes the catch-up begin inside the transaction, and checks each row's order. The old steps remain as `aLargeTransactionThatAddsAColumnIsMirroredWhole`.
+
+**Checked by** a tester (a model), who read the old and new tests side by side.
+
+| tests | verdict |
+|---|---|
+| Those that gained a `CopyGate` | As strict. They keep their rates, writes and assertions, and the gate only makes sure that the copy is unfinished when they need it so. The one for a dropped slot asserts more. |
+| `aLargeTransactionIsHandedOverHalfway…` | It was wrong before, since it passed without a catch-up. It is stricter now, and the old steps remain. |
+| `catchingUpIsTriedAgain…` | It was wrong before: it awaited a catch-up that capture rightly need not begin. But its new pauses let that catch-up end before the transaction opens, so it had lost strictness. `aCatchUpPassesATransactionThatStaysOpen` now makes sure that the two overlap. |

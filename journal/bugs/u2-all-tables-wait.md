@@ -16,4 +16,4 @@ The one way round is to copy the table again, which makes it unreadable for long
 
 **Fix.** `status` names the cause: the table that is being indexed and its rows so far, or how long rows of a partition or of a renamed label have been read. It did so in both runs.
 
-**Tests.** `BulkChangeTest.statusNamesTheTableThatIsBeingIndexed` and `statusSaysThatAllWaitForTheRowsOfAPartition`, which failed without it.
+**Tests.** `BulkChangeTest.statusNamesTheTableThatIsBeingIndexed` and `statusSaysThatAllWaitForTheRowsOfAPartition`, which failed without it. `anotherTableGoesOnMeanwhile` shows the wait itself, for both causes, as a known bug.

@@ -15,3 +15,5 @@
 **Test.** `MigrationTest.aTableThatLosesItsKeyAndBecomesAPartition…` and `aRowOfAPartitionThatWasNeverAnnounced…`. Both failed on 15 and 18 without the fix.
 
 **Cost.** One short connection for each relation that is published but not mirrored, whenever PostgreSQL sends its columns anew. PostgreSQL answers for the present, so a partition that was never announced and is gone before capture asks names no table.
+
+**Tried to break it.** On a cluster, a table lost its key and was attached under writes, and two capture nodes were then paused in turn. In one process, on 15 and 18, trees of partitions were attached, detached, dropped and truncated around savepoints, streamed or not, and while capture was away. Rows were right each time, and so were the feeds, which only the second compared. The outside check holds.

@@ -16,3 +16,5 @@
 **The outside check `small-silent-differences`** holds in three cases. The one with `event_triggers = off` fails, since it compares at once.
 
 **Cost.** A column of `regclass` or `regtype` is refilled at every rename or drop of any relation, and its table is copied again if it has no key. From PostgreSQL 17, the first `VACUUM FULL` or `CLUSTER` after a column was added with a default that has since been dropped refills that column.
+
+**Tried to break it.** 62 statements on a cluster with PostgreSQL 18 changed types, defaults, row types and named objects, each followed by a comparison. Five left old values, and reading the code showed two more faults: [all are fixed](values-that-ddl-changes-in-passing.md), but for `REINDEX` before 17. The outside check's case with `event_triggers = off` failed in one run and held in another.

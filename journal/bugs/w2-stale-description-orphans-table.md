@@ -9,3 +9,5 @@
 **Fix.** The same catalog and `Strays`. `changed_since_snapshot` also looks at `pg_inherits` and the primary key's index.
 
 **Test.** `MigrationTest.ddlAtAnOldSnapshotBesideAnAttachOrADetach…`, which failed on 15 and 18 without the fix.
+
+**Tried to break it.** Only by [the seeded migrations](seeded-migrations.md), in which one transaction in five is under `REPEATABLE READ`. They found nothing. The outside check holds.

@@ -11,3 +11,5 @@
 **Test.** `MigrationTest.aTableThatIsAttachedWhileItsParentIsCopied…`, which failed on 15 and 18 without the fix.
 
 **Cost.** The parent's copy starts again.
+
+**Tried to break it.** In one process, on 15 and 18, a tree of partitions was attached during a slow first copy, and parts of it were detached and attached again around three restarts of capture. Rows and feeds were right. The outside check holds.

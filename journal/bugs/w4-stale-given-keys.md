@@ -9,3 +9,5 @@
 **Fix.** Each `GivenKeys` has a prefix of its own.
 
 **Test.** `GivenKeysTest`, which failed without the fix.
+
+**Tried to break it.** Only by copies that start over or resume: those for [W3](w3-attach-during-copy.md), and [the seeded migrations](seeded-migrations.md). No row was missing. The outside check holds.

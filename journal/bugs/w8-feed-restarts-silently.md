@@ -10,4 +10,6 @@
 
 **Test.** `FeedTest.aFeedThatTakesThePlaceOfAnother…`, which failed on 15 and 18 without the fix.
 
-**Cost.** A large transaction that creates a table under a used name waits on capture's disk until its commit, since the truncation must come before its rows. Names that were given up before 0.4.0 are unknown. A table that is renamed brings its own feed along, whatever had the name before.
+**Cost.** A large transaction that creates a table under a used name waits on capture's disk until its commit, since the truncation must come before its rows. Names that were given up before 0.4.0 are unknown.
+
+**Tried to break it.** On a cluster, a table was dropped and another renamed to its name. The feed by that name said nothing, [which is open](feed-of-a-renamed-table.md). The outside check holds.
