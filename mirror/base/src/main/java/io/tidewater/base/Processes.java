@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,12 +37,19 @@ public final class Processes {
 
     /** A size from the process's {@code status}, such as {@code VmRSS}; zero once it has ended. */
     public static long bytes(ProcessHandle process, String name) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(process.pid()), "status"))) {
-            return lines.filter(line -> line.startsWith(name + ":"))
+        return sizes(process).applyAsLong(name);
+    }
+
+    /** The same for several sizes of one moment. */
+    public static ToLongFunction<String> sizes(ProcessHandle process) {
+        try {
+            List<String> lines = Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"));
+            return name -> lines.stream()
+                    .filter(line -> line.startsWith(name + ":"))
                     .mapToLong(line -> Units.bytes(line.substring(name.length() + 1)))
                     .sum();
-        } catch (IOException | UncheckedIOException _) {
-            return 0;
+        } catch (IOException _) {
+            return _ -> 0;
         }
     }
 

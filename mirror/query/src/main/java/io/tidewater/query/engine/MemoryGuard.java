@@ -6,6 +6,7 @@ import io.tidewater.query.duckdb.CLibrary;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Stops the query that holds native memory which no limit counts, such as the values that a percentile collects.
@@ -75,7 +76,10 @@ final class MemoryGuard {
     }
 
     static long outsideHeap() {
-        return Processes.bytes(ProcessHandle.current(), "RssAnon")
-                - Runtime.getRuntime().totalMemory();
+        return outsideHeap(Processes.sizes(ProcessHandle.current()));
+    }
+
+    static long outsideHeap(ToLongFunction<String> sizes) {
+        return sizes.applyAsLong("RssAnon") - Runtime.getRuntime().totalMemory();
     }
 }

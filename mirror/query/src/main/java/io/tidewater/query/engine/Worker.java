@@ -66,6 +66,8 @@ public final class Worker {
                 "-Xmn48m",
                 // So that the heap's size says how much of the resident memory is its own.
                 "-XX:+AlwaysPreTouch",
+                // The JVM ends if it is refused more of this, as it may be beside a runaway.
+                "-XX:InitialCodeCacheSize=8m",
                 "-XX:+UseSerialGC",
                 "-XX:-ShrinkHeapInSteps",
                 "-XX:-UsePerfData",

@@ -5,6 +5,7 @@ import io.tidewater.query.duckdb.Allocators;
 import io.tidewater.query.duckdb.ThisProcess;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * The hard bound on a worker's memory. DuckDB's limit does not count the strings of the chunks in flight, and no interrupt
@@ -23,6 +24,12 @@ final class WorkerMemory {
 
     /** Always left, for the JVM's small needs. Whatever runs away soon asks for a larger block. */
     private static final long LEAST_ROOM = 8 << 20;
+
+    /**
+     * A runaway that reaches the kernel's limit may leave the JVM no room at all. So that limit lies this much further on, and
+     * is pulled in to leave just {@link #LEAST_ROOM} once the bound is passed.
+     */
+    private static final long BRAKING_BYTES = 128 << 20;
 
     private static final Duration IDLE_BEFORE_TIDYING = Duration.ofSeconds(1);
 
@@ -48,12 +55,19 @@ final class WorkerMemory {
     synchronized void enforce() {
         untidy = true;
         busyNanos = System.nanoTime();
-        long mapped = Processes.bytes(ProcessHandle.current(), "VmData");
-        long filled = MemoryGuard.outsideHeap();
+        ToLongFunction<String> sizes = Processes.sizes(ProcessHandle.current());
+        long mapped = sizes.applyAsLong("VmData");
+        long filled = MemoryGuard.outsideHeap(sizes);
         if (filled > limit + limit / 2) {
             Worker.end("its queries hold far more memory than query.memory allows");
         }
-        ThisProcess.limitData(mapped + Math.max(LEAST_ROOM, limit - filled));
+        if (filled < limit) {
+            ThisProcess.limitData(mapped + limit - filled + BRAKING_BYTES);
+        } else {
+            ThisProcess.limitData(mapped + LEAST_ROOM);
+            // A block may have been mapped just before that.
+            ThisProcess.limitData(Processes.bytes(ProcessHandle.current(), "VmData") + LEAST_ROOM);
+        }
         usedBytes = Math.max(0, filled - restingBytes);
         tight = filled > limit - 2 * MARGIN_BYTES;
         tightNanos = tight ? busyNanos : tightNanos;
