@@ -42,3 +42,7 @@ Each call of a function in Java now does a few additions more. Speed was not mea
 **Not counted.** The row groups that running scans have decoded, which only the places in the lanes bound. The first 64 kB of each statement and 256 kB of each session's prepared statements, which `query.max_connections` bounds.
 Large messages still wait for the wire protocol's own turns, as on the source. Caches and shapes keep their own limits.
 The limits on checkpoints, watched parameters, roll-ups and constants in the cache of translations have no test of their own.
+
+**Tried to break it.** The eight outside checks held again. In three runs of a minute under a heap of 1 GB, 30 to 60 clients used cursors, `COPY`, joins and sorts on rows of 16 kB, and parameters of 6 MB,
+and ended them by errors, time-outs, cancels and cut connections. No row was wrong, and `statement_memory_bytes` was 0 after each run.
+On a busy machine a lone cursor over such rows opened in 1 to 2.4 s, and gave 2,000 rows in at most 0.6 s. A sixth open one got `53200`. Iceberg clients beside SQL [ended the node](catalog-beside-a-full-cache.md).

@@ -12,3 +12,6 @@ If it changed between the two searches, a file was in neither. That this race is
 **Test.** `ColdScanTest.aKeyIsFoundThoughItsFileBecomesRecentDuringTheSearch`.
 
 **Cost.** None measured. No release had the bug.
+
+**Tried to break it.** Four clients compared counts and sums on `live` and `applied` with their invariants, while rows were updated, deleted and inserted again. All 249 answers were right.
+The node was overloaded, and only 10 came from shapes, so this says little about the race.

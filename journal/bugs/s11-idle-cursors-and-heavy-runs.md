@@ -18,3 +18,5 @@ A run gives up its place once it goes to the heavy lane or waits for an equal qu
 
 **Costs.** A paused cursor on a large join can be ended, with `53200`, also by a query that would have failed anyway. A user's own cursors are never ended for their own query.
 Each heavy query first measures the lane, with one small query.
+
+**Tried to break it.** Both outside checks held again. Paused cursors that were cancelled, cut off or rolled back among 60 clients left no memory counted. Those clients were all one user.

@@ -6,4 +6,6 @@
 
 **Fix.** A child that has not answered a share in two minutes is killed. The node runs that share itself, and starts another child for the next.
 
-**Test.** None: it was neither shown nor tried.
+**Test.** None but the run below.
+
+**Tried to break it.** On a real node the child got `SIGSTOP`. A total with a time-out of 2 s ended after 2.3 s, and one without gave the right answer after 120 s. The next took 0.2 s, and a new child was started.

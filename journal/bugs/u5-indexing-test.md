@@ -7,3 +7,5 @@ and large runs are merged by sixteens. The test's workload is deterministic and 
 
 **Change.** The test keeps that bound, and now also asserts the rule itself after each of its 60 rounds: no tier holds four small runs. It holds, so there is no bug behind the looser bound.
 A first form of the assertion counted large runs too, and failed on four of those in one tier, which is as designed.
+
+**Tried to break it.** A second reader compared it with `6fef4705`. No bound or assertion was loosened or removed, and one assertion and two tests were added, so it is stricter. The earlier step from 8 to 12 was not measured again.

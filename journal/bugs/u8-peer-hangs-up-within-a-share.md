@@ -7,3 +7,5 @@
 **Fix.** A short message is an end of file, like any other broken connection.
 
 **Test.** `RemoteWorkerTest`. It failed without the fix.
+
+**Tried to break it.** Only by reading: both directions use the one `read`, and a short length or body is an end of file. No peer was cut off on a real cluster.

@@ -20,3 +20,5 @@ That also covers a stop and a lack of memory, which functions can now raise.
 The outside check `least-bigint-stays-in-total` holds.
 
 **Cost.** A statement with one row that raises an error of another class, such as `54000`, gets no shape, where before only the runs that took this row were scanned.
+
+**Tried to break it.** The outside check held again. Sums over amounts of ±2^62 that came and went were right, but few of them came from shapes. Errors of other classes were not tried.

@@ -23,3 +23,5 @@ A crash loses the blocks of its last few seconds.
 **Options that lost.** A checksum of the contents in each file's description needs a new stored format, and says nothing of older files. An object's ETag costs a listing for each file.
 
 **Left as it is.** The process for shares keeps a file's index and keys for up to 20 s after their last use, by name. A restore would have to reuse that name within this time.
+
+**Tried to break it.** The outside check held again. A shape's checkpoint had [the same fault](checkpoint-of-a-lost-history.md). The process for shares was not tried across a restore.

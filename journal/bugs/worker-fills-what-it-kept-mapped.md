@@ -8,6 +8,14 @@ That this is what ended the worker in that run is inferred: eight runaways in a 
 
 **Fix.** The worker starts with jemalloc's `retain:false`. After each of eight runaways it then had at most 300 MB mapped, and 174 MB resident where it had kept 1.6 GB.
 
-**Test.** That test now also requires that the mappings go.
+**A second cause.** With that alone the test still failed once in 30 runs, at a load of about 200. With the bound cut to 330 MB and ten at once, it failed 3 times in 80.
+Where a reason was seen, the JVM had been refused memory, in both crash logs for its compiler. A runaway can map right up to the limit, or past one that is being lowered.
+So the kernel's limit now lies 128 MB beyond the bound, and is pulled in once the bound is passed. That left 1 failure in 100, in growing the code cache, which now starts larger.
 
-**Cost.** Memory that jemalloc gives back is mapped anew, and not only touched anew.
+**Test.** That test now also requires that the mappings go, and fails with `retain:true`. It then passed 30 of 30 runs, four at once, at a load of 200 to 270. The run with the small bound was not repeated after the last step.
+
+**Costs.** Memory that jemalloc gives back is mapped anew, and speed was not measured. The worker may hold 128 MB more, and starts with a larger code cache.
+
+**Left as it is.** The kernel cannot tell the JVM from DuckDB, so a worker that gets no processor time at the wrong moment can still end. Its open results then fail with an error.
+
+**Options that lost.** A limit on address space would count the 4 GB that each link maps. Not lowering the limit by small steps still let the compiler be refused.
