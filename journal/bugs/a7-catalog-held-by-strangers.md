@@ -14,3 +14,5 @@ An unread download is dropped after 10 minutes, or after 10 s while others wait 
 **Costs.** An engine that leaves a file open and unread for that long gets a broken connection.
 
 The outside checks `catalog-held-by-strangers` and `catalog-held-by-slow-readers` hold.
+
+**Tried to break it.** Both outside checks hold. Every node's [status port](silent-clients-of-the-status-port.md) had the same fault.

@@ -14,3 +14,5 @@ A file that is too large for that is refused with `FileIsTooLarge`. The catalog'
 **Costs.** Under a 1 GB heap, large files are rewritten one or two at a time, so the first load of such a table is slower. These shares are the catalog's own, apart from the budget for SQL.
 
 The outside checks `iceberg-scans-kill-query-node` and `catalog-rewrite-kills-query-node` hold.
+
+**Tried to break it.** Only by reading `Visits` and `FileGateway`, which found nothing, and by the two outside checks, which hold.

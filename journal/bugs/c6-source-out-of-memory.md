@@ -16,3 +16,5 @@ From reading, and without a test: the cache of plans now weighs a table's column
 **Tests.** `SmallHeapTest` runs a source with a heap of 256 MB, and `CaptureTest.definitionsOfWideTablesEndABatch`. Both fail without the fixes. The outside check `source-out-of-memory` holds.
 
 **Cost.** A heap of 1 GB holds about 15,000 tables of 20 columns.
+
+**Tried to break it.** Columns were added, dropped and retyped within one statement and one transaction, across restarts, and the rows equalled PostgreSQL's. No new way to fill the heap was tried. The outside check holds.

@@ -14,3 +14,5 @@ A file with an entry over 256 kB, or with a row group past a third of a task's m
 **Costs.** Such files gain nothing from the index. Runs by 0.3.0 that hold strings have pages of unknown size, so each is built again when it would first have been merged. Builds over wide rows are slower under heaps below about 1.6 GB.
 
 The outside check `index-of-long-values-ends-apply` holds.
+
+**Tried to break it.** Only the outside check was run again, and it holds.

@@ -10,3 +10,5 @@ If that leader then failed before it won again, no other log reached the floor, 
 **Fix.** A floor bounds what a member promised before it started, so it stays true. Learning it again may now lower its log, and never raises it (`Admission.highestOf`).
 
 **Test.** `AdmissionTest` fails without the fix.
+
+**Tried to break it.** By reading, the lower of two floors is safe, since each bounds what was promised before the start. Three voters with two wiped disks elected a leader and lost nothing. The race itself was not staged.

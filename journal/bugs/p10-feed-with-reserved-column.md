@@ -9,3 +9,5 @@
 **Test.** `ServedTablesTest.aColumnNamedLikeTheFeedsOwnGivesWayThere`, which fails without the fix.
 
 The outside check `iceberg-feed-with-reserved-column` holds.
+
+**Tried to break it.** PyIceberg read the table and the feed of one with `_position`, `_position_`, `_Position`, `_op`, `_row_id`, `_file` and `_pos`. Every value was under a name of its own. The outside check holds.

@@ -14,3 +14,5 @@ An index on a retyped column is replaced under a new id, so that a build in prog
 **Costs.** None. A table that leaves the mirror and returns in a later round has no index, as the manual says.
 
 The outside check `commanded-index-lost-by-new-copy` holds.
+
+**Tried to break it.** The table still had its index after three new copies that lost files had caused, and restarts on empty folders. The outside check holds.

@@ -9,3 +9,5 @@
 **Tests.** `IndexingTest.aRunThatWasCutShortIsBuiltAgainWhenItsMergeIsDue` fails without that. The contract of every store now asks for `PastTheEnd`.
 
 The outside check `index-object-cut-short` holds.
+
+**Tried to break it.** Every object of an indexed table over 200 kB was cut in half, and every smaller one deleted in another round. Scans were right once it had been copied again; no lookup by the index was compared. The outside check holds.

@@ -15,3 +15,5 @@ A replica that restarts after a failure closes the same way, so a node could hav
 **Test.** `ShutdownTest` has the second kind, and fails without the fix. The first is a race inside gRPC, and has no test.
 
 **Cost.** It reads four private fields of Ratis and gRPC. The test fails if a new release renames them.
+
+**Tried to break it.** A store voter was told to stop while a peer was paused and writes went on. It exited with 0 after 7 s, within the 10 s after which a node stops without closing. The race inside gRPC was not tried.

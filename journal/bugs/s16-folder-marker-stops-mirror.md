@@ -9,3 +9,5 @@
 **Test.** `ChainTest.keysOfOtherProgramsArePassedOver`, with folders as S3's console and Hadoop write them, and a hidden file. It fails without the filter.
 
 The outside check `folder-marker-stops-mirror` holds.
+
+**Tried to break it.** 27 prefixes each got a folder object, a `_$folder$`, a `.DS_Store` and a stray file. Updates, `user add`, `index create`, a restart on empty folders and `verify` all worked, and `status` stayed healthy. The outside check holds.

@@ -19,3 +19,5 @@
 One upload that takes over 30 s, with nothing else moving, is reported as a stall until it ends.
 
 The outside check `stuck-upload-hangs-apply` holds.
+
+**Tried to break it.** [One failure before a long round](long-round-after-one-failure.md) cost the lead. The outside check holds. No other kind of stuck connection was tried.

@@ -19,3 +19,5 @@
 The outside check `limits-of-the-process` holds.
 
 **Cost.** A bug that used to leave a node half alive now ends it, so nodes need a supervisor. An `Error` inside a future that nobody joins is still not seen.
+
+**Tried to break it.** Reading for other ways to reach the limit on threads found [the status port](silent-clients-of-the-status-port.md). No further thread was made to fail. The outside checks `limits-of-the-process` and `broken-leader-keeps-its-place` hold.

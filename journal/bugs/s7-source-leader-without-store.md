@@ -13,3 +13,5 @@ The leader hands over only if a follower passes within 2 s, it then fails the sa
 The outside check `source-leader-without-store` holds.
 
 **Costs.** Open transactions roll back, as in any change of leader. A route that passes small objects and stalls large ones passes the probe.
+
+**Tried to break it.** Only by reading, which found nothing, and by the outside check, which holds on a machine at a load of about 200.

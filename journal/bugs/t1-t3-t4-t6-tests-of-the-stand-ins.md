@@ -13,3 +13,18 @@
 **Runs.** On 32 cores at a load of 50 to 180, the mended tests of consensus and the source's passed 30 times in a row, as did the new `InterruptedSnapshotTest`, `FirstEntryTest` and `AdmissionTest`.
 `StoreContractTest`, `StoreRecoveryTest` and `ReplacedNodeTest` passed the last 29 of 30. In the first, at a load of 178, three stores that started side by side in a cold JVM each failed to serve within 60 s.
 That looks like starvation, but no log shows it. An earlier series, with Ratis's debug log on, found [a real fault](floor-raised-to-an-uncommitted-log.md), and twice waited in vain for three copies, which led to the change in `awaitCopies`.
+
+**Checked independently** by a tester (a model).
+
+| change | verdict |
+|---|---|
+| `AppendOrderTest` | It was wrong before, and is as strict: it fails when the other history is not dropped. |
+| `TransportTest`, `ReplicaTest`, `SuccessionTest` | By reading, they gave up only the claim that no election happens, which was wrong. |
+| `TestGroup.write` | It took any failed append for a change of leader. It now requires that leadership to have ended. It cannot tell a needless resignation from a time-out. |
+| `PatientClient` | By reading, every answer must still be right. It gave up only an answer at the first try, which is not promised. |
+| `awaitCopies` | It had lost strictness: it deleted orphans itself, so the test of reaping passed on a store that never reaps them. That test now sees each removal first, and fails on such a store. |
+| The source's election time-out, `Captured` | By reading, as strict: only an SQL error under a new leader is tried again, never a difference. |
+
+**"All nodes serve"** failed again, in three of three tests, with a cold JVM on a third of a core. All nodes were in term 0, and calls to peers timed out while still connecting.
+`PeerChannels` abandons a connection that has been silent for 3 s, even one whose TLS handshake is under way, and starts another. With 60 s in its place the same tests passed, once, on no more processor time.
+**"Three copies"** did not show again. A wait that ends in vain now prints the nodes' reports.

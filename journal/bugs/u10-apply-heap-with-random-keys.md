@@ -13,3 +13,5 @@ Four runs beside PostgreSQL 18, each to 4M rows with random `uuid` keys and scat
 
 In the first run the live heap rose to 72 MB at 2M rows, and was the same at 3M and 3.5M. That is the key cache filling its quarter of the heap, so memory does not follow the table's size.
 The one failure may have been an index build (C7), or a heap of only 24 regions. Neither is shown, and nothing was changed.
+
+**Tried to break it.** Not tried: there is no fix and no outside check, and the runs above were not repeated.

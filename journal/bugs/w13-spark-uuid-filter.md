@@ -11,3 +11,5 @@
 **Costs.** Files by earlier releases that have a `uuid` column pass through the query node until they are compacted. Each file with such a column costs one more request, for its footer.
 
 The outside check `spark-uuid-filter-finds-nothing` holds.
+
+**Tried to break it.** PyIceberg read a UUID with its top bit set from a table and its feed. With Spark only the outside check was run again, and it holds.

@@ -11,3 +11,5 @@
 **Costs.** A scan that outlasts `tables.retention` fails, even if its files still exist.
 
 The outside check `spark-reads-expired-version` holds.
+
+**Tried to break it.** Only the outside check was run again, and it holds.

@@ -18,3 +18,5 @@ The outside check `source-differs-from-postgresql` holds.
 **Cost.** A constant beside a column is worked out once more for each statement, and a message of several statements is parsed twice. Source nodes of 0.3.0 cannot read a table that keeps a written default.
 
 **Tried to break it.** Only the outside check `source-differs-from-postgresql` was run again, and it holds. No new case was tried.
+
+**Tried to break it.** 34 messages went to the source and to PostgreSQL 18, with two restarts between them: defaults through renames, widenings, `TRUNCATE` and `SET … = DEFAULT`, unused constants, and late syntax errors. They agreed, except that three with `/` got `0A000`. Both outside checks hold.

@@ -16,3 +16,7 @@
 
 **Costs.** Two small GETs side by side before each entry of either log, so one more round trip in capture's latency. Four listings every 10 s.
 A bucket of 100,000 objects is walked in 17 minutes. A file with wrong bytes of the right length is not found this way: reads of it fail, and the status does not say so. The built-in source has no new copy, so there the loss is only named.
+
+**Tried to break it.** Under updates, all small files of the tables were deleted, and later the large ones cut in half. Each time the table was copied again and equalled PostgreSQL's. A whole restore under running nodes was named, and the runbook's steps mended it.
+Two other losses were not mended: [changes before their merge](changes-lost-before-their-merge.md) and [capture's catalog](lost-catalog-object.md). Lost checkpoints were not tried.
+Both outside checks hold, but `bucket-restored-under-running-nodes` only deletes, so it can leave the bucket without a catalog, and then holds because `status` is unhealthy. Its first run also showed that [`up` never gave up](up-waits-for-ever.md).

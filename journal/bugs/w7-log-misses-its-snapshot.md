@@ -17,3 +17,5 @@ All four fail without the fix. The outside checks `killed-while-installing-a-sna
 No test builds a log that begins just after the label with an earlier term, or the disk that 0.3.0 went on with.
 
 **Cost.** A start reads one or two segments, of up to 16 MB, once more. A peer that 0.3.0 already gave wrong entries is not found by this: `tidewater verify` shows it only while that peer leads.
+
+**Tried to break it.** A wiped voter was killed four times while it caught up under writes, with a snapshot every 64 kB. It returned, and nothing was lost. Those kills were not aimed at the instant of the fault. Both outside checks hold.

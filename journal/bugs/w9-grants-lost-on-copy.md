@@ -16,3 +16,5 @@ A name alone never counts. An oid alone counts only when the server has run as a
 So does every table of a database that was loaded from a dump, which has new oids. The stored catalog has a new field, `absentees`. Grants that 0.3.0 lost cannot be recovered.
 
 The outside check `grants-lost-on-copy` holds.
+
+**Tried to break it.** A grant outlasted three new copies after lost files, and a restore of the bucket, and did not pass to a table made since that backup. But [a revoked one came back](revoked-schema-returns.md). The outside check holds.
