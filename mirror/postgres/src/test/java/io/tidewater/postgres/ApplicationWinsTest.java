@@ -159,6 +159,22 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
+    void norDoesDdlThatBringsItsTableIntoTheMirror() throws SQLException {
+        rig.sql("""
+                CREATE TABLE p (id int) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);
+                CREATE UNLOGGED TABLE p2 PARTITION OF p FOR VALUES IN (2)""");
+        rig.start();
+        try (Connection writer = rig.connect()) {
+            writer.createStatement().execute("BEGIN; INSERT INTO p1 VALUES (1)");
+            rig.sql("SET lock_timeout = '5s'; ALTER TABLE p2 SET LOGGED", "INSERT INTO p VALUES (2)");
+            writer.createStatement().execute("UPDATE p1 SET id = 1; COMMIT");
+        }
+        rig.assertMirrored();
+        rig.sql("DELETE FROM p1");
+        rig.assertMirrored();
+    }
+
+    @Test
     void aBackupRestoresOnceTheRoleIsNoSuperuser(@TempDir Path folder) throws Exception {
         Roles.install(rig, false);
         Roles.as(rig, "owner", "CREATE TABLE t AS SELECT 1 AS id");

@@ -63,7 +63,7 @@ BEGIN
   mark := @mirror@.begin_own_ddl();
   published := @mirror@.is_published(root);
   IF wanted AND NOT published THEN
-    PERFORM @mirror@.publish(root);
+    PERFORM @mirror@.publish(root, patiently);
   ELSIF NOT wanted THEN
     IF published THEN
       RAISE WARNING 'Tidewater no longer mirrors %: it is %', root::regclass, obstacle;

@@ -44,7 +44,8 @@ BEGIN
 END $$;
 
 -- A table that cannot be added now waits for a copy, which asks again.
-CREATE OR REPLACE FUNCTION @mirror@.publish (root regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.publish (root regclass, patiently boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE lock text := format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', root);
 BEGIN
   -- If the mirror has these already, it has missed their changes.
   PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', leaf::bigint))
@@ -52,7 +53,16 @@ BEGIN
   IF @mirror@.lock_publication(false) THEN
     -- Before 15.13, 16.9 and 17.5, a transaction that writes to a table both before and after it is added makes the
     -- sender skip that table for good.
-    PERFORM @mirror@.run_with(root, 'UPDATE', format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', root));
+    IF patiently OR cardinality(@mirror@.parts(root)) = 1 THEN
+      PERFORM @mirror@.run_with(root, 'UPDATE', lock);
+    ELSE
+      -- DDL on one partition must not wait for the others.
+      BEGIN
+        PERFORM @mirror@.run_with(root, 'UPDATE', lock || ' NOWAIT');
+      EXCEPTION WHEN lock_not_available THEN
+        RETURN;
+      END;
+    END IF;
     EXECUTE format('ALTER PUBLICATION @mirror@ ADD TABLE ONLY %s', root);
   END IF;
 END $$;
