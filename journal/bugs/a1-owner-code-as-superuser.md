@@ -30,3 +30,6 @@ The search of a statement's text acts only on tables that its author may alter.
 and the moment at which a changed exclusion is in force. A member of `pg_maintain` can empty the view that holds the prefix, which costs a new copy.
 
 The outside check `owner-code-as-superuser` holds.
+
+**Tried to break it.** A tester (a model) put an owner's function into a partition key, a domain's check, casts to `text` and `json`, a generated column, an index, statistics, a policy and a view. On 18, with the mirror's role a superuser,
+it never ran as another role through `up`, DDL, `verify`, `postgres check`, a restart and `uninstall`. The test of the oversized view is stricter than it was: it could pass with no view at all.

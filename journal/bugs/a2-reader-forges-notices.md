@@ -24,3 +24,7 @@ in `scratch`. A notice in a transaction that is still open only prepares for the
 in the unread log at that time counts. The same holds once, at the upgrade. `ForgeryAcrossACrashTest` shows it.
 
 The outside check `reader-forges-notices` holds.
+
+**Tried to break it.** A tester (a model) rewrote a column around crashes, a clean restart, a prepared transaction, a truncation of `receipts` and an upgrade from 0.3.0 under DDL, and on 18 around a switchover and back with synchronized slots.
+Those were followed. Two other ways [made capture ignore real DDL](genuine-notices-ignored.md), and a forgery [stopped it for good](unreadable-forgery-stops-capture.md). No way was found to make receipts outlast a crash, other than those above.
+`PostgresIT` and `UpgradeTest` are as strict as before: they changed only in how DDL is marked and in the exact list of tables. `MirrorRig.unannounced` is new, and replaced no assertion.

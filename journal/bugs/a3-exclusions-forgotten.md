@@ -21,3 +21,6 @@ One run with the programs themselves went from 0.3.0, with a demoted role and a 
 found by the names that they last had.
 
 The outside checks `exclusion-lost-with-trigger`, `reinstall-publishes-excluded-values`, `repeated-set-drops-an-exclusion` and `new-exclusion-not-in-force-after-up` hold.
+
+**Tried to break it.** A tester (a model) ran 12 migrations of an excluded column, each on a table older and one newer than the pattern: on 15 with capture stopped and the role demoted, and after the fix on 18 with neither.
+Four of the 24 [published its values](excluded-column-renamed-and-attached.md), and none does now. `ExclusionsTest` asserts the same sentence as before.

@@ -14,3 +14,5 @@
 **Cost.** A migration that fills a table under an excluded name, and then renames or attaches it, now needs `source.allow_tables`. Attaching takes the parent out of the mirror until then. A leak cannot be taken back, and this can.
 
 The outside check `excluded-table-published-by-rename-or-detach` holds.
+
+**Tried to break it.** A tester (a model) ran 17 migrations, each on a table older and one newer than the pattern, on 15 and 18: renames of tables and schemas, attaching and detaching at two levels and concurrently, inheritance and `SET LOGGED`. No excluded row was served.

@@ -12,3 +12,5 @@ The key of 0.3.0 lies in the range, so a new node stands by for an old one. The 
 **Test.** `SecondNodeTest.aRoleWithoutRightsCannotKeepCaptureOut`, which failed without the fix. The outside check `capture-locked-out` passes.
 
 **Costs.** A node that stands by reads `pg_locks` about six times a second. A temporary slot as the lease would have needed one more free slot.
+
+**Tried to break it.** A tester (a model) had a role without rights and a reader hold 501 keys of the range, and the reader weak locks on Tidewater's tables. On 18, with the role demoted, capture started and mirrored a new table.

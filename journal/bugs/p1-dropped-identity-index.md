@@ -14,3 +14,6 @@
 first action, and its lock keeps capture out. `updatesGoOnWhileItIsDroppedConcurrently` shows that. Replacing every such identity beforehand would close it, but changes what other publications send.
 
 The outside check `dropped-identity-index-breaks-updates` holds.
+
+**Tried to break it.** A tester (a model) took the index away by dropping its column, collation, domain, parent index and parent constraint, and rebuilt it, on 15 and 18. Updates went on, except [before deferred checks](identity-dropped-before-deferred-checks.md).
+No way was found to close the window of `CONCURRENTLY`.

@@ -14,3 +14,6 @@ identity back in the same statement, with a warning. `status` gives the reason.
 **Costs.** That DDL takes the table's exclusive lock. A table that clashes at the upgrade leaves the mirror then, even if its subscription's publisher sends whole rows and so was not harmed.
 
 The outside checks `full-identity-stops-a-subscription`, `full-identity-with-generated-column-pg18` and `later-column-list-breaks-updates` hold.
+
+**Tried to break it.** A tester (a model) added column lists by `CREATE` and `ALTER PUBLICATION`, and under `REPEATABLE READ`, on 15 and 18. Updates went on, except [once the index was renamed](renamed-identity-index-forgotten.md). `HarmlessTest` changed only in wording, and is as strict.
+One case of `ApplicationWinsTest` once failed on 18. It did not in 41 runs of the class on an overloaded machine, so the cause is unknown.

@@ -11,3 +11,5 @@
 **Test.** `ApplicationWinsTest.ddlOnAPartitionDoesNotWaitForItsSiblings` failed before, on 15 and 18.
 
 The outside check `partition-ddl-locks-siblings` holds.
+
+**Tried to break it.** A tester (a model) ran 14 kinds of DDL on a partition while its sibling was locked, on 15 with the role demoted. Only [`SET LOGGED`](publishing-waits-for-partitions.md) waited.

@@ -13,3 +13,5 @@
 **Limit.** A role that was demoted before the upgrade cannot give them away. It needs `SUPERUSER` for one `postgres install`.
 
 The outside check `backup-does-not-restore-after-demotion` holds.
+
+**Tried to break it.** A tester (a model) had a member of `pg_read_all_data` dump the database after the demotion, on 18. A superuser restored it without an error, and tables without a key could be updated in the copy.

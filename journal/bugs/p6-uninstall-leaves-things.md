@@ -11,3 +11,5 @@
 Both tests failed before.
 
 The outside checks `two-first-ups` and `tables-that-left-its-reach` hold.
+
+**Tried to break it.** A tester (a model) found that [a renamed index](renamed-identity-index-forgotten.md) was forgotten. `uninstall` now gives it back, also after an upgrade from 0.3.0. Two first `up`s were tried only by the outside check.

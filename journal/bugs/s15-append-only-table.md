@@ -11,3 +11,5 @@
 **Test.** `ApplicationWinsTest.aTableWhoseOwnerGaveUpWritingIsMirrored` failed before, on 15 and 18. It checks that the privileges end as they were.
 
 The outside check `append-only-table-stops-the-mirror` holds.
+
+**Tried to break it.** A tester (a model) altered, unlogged, detached and attached tables whose owner had given up privileges, on 15 and 18. All were mirrored, but the role [lost its privileges on columns](column-privileges-revoked.md).

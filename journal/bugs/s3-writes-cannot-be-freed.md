@@ -13,3 +13,5 @@ with the statement that drops it. Capture reports one that is past three quarter
 The outside checks `bound-cannot-be-lifted-while-store-is-away` and `forgotten-mirror-stops-writes` pass.
 
 **Costs.** One more small query each second. Dropping a forgotten mirror's slot frees writes, but leaves its schema and triggers. Only `postgres uninstall` with its file removes those.
+
+**Tried to break it.** A tester (a model) stopped the cluster, and had a role without rights fill the log past the bound, on 15 with the role demoted. Writes were refused until `up --set source.guard=off`, and the mirror was right. A store that is away was tried only by the outside check.

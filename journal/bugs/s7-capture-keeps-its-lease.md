@@ -15,7 +15,7 @@
 
 **Tests.** `SecondNodeTest.aNodeThatFreezesInATransactionLosesTheLease` and `aNodeThatAloneCannotWriteToTheStoreGivesWay`; both failed without the fix.
 The outside checks `broken-leader-keeps-its-place` and `paused-capture-keeps-lease` passed with it. The second holds a resume at the installation's advisory lock, which has since become a table lock,
-so it can no longer finish. A copy of it that takes the table lock passes, and in the project the first test stands in for it.
+so it can no longer finish. A copy of it that takes the table lock passes, and in the project the first test stands in for it. That test only saw the lease come free, so it now holds the lock of a resume, and a real node must take over.
 
 **Cost.** When a store that all had lost comes back, the second node may win the lease, which costs one resume.
 

@@ -18,3 +18,5 @@ The outside checks `wrong-prefix-drops-the-slot` and `mistyped-table-list-emptie
 **Costs.** A store that is really lost now takes `postgres uninstall` and `postgres install`. So does a mirror of 0.3.0 that made its slot and never wrote an entry.
 A running mirror cannot be given the name of a table that does not exist yet. Leaving a table out of a list whose patterns all match still removes it, as documented.
 A prefix that holds an older state of the same mirror is taken for a restored bucket, and leads to a new copy.
+
+**Tried to break it.** A tester (a model) gave a running mirror a mistyped table, a mistyped schema, one bad pattern beside a good one, and an empty list. `up` refused each, and the table stayed. `store.url` was tried only by the outside check.

@@ -14,3 +14,5 @@ Temporary objects do not count.
 **Cost.** Such objects must be changed before an uninstall. In an emergency, dropping the slot still frees writes at once.
 
 The outside check `uninstall-drops-the-owners-objects` holds.
+
+**Tried to break it.** A tester (a model) used the schema in a policy, a function's SQL body, a column's type, a domain's default and a cast. On 18 `uninstall` refused each time. A table that a superuser creates inside Tidewater's schema is dropped with it.
