@@ -12,7 +12,7 @@ That this is what ended the worker in that run is inferred: eight runaways in a 
 Where a reason was seen, the JVM had been refused memory, in both crash logs for its compiler. A runaway can map right up to the limit, or past one that is being lowered.
 So the kernel's limit now lies 128 MB beyond the bound, and is pulled in once the bound is passed. That left 1 failure in 100, in growing the code cache, which now starts larger.
 
-**Test.** That test now also requires that the mappings go, and fails with `retain:true`. It then passed 30 of 30 runs, four at once, at a load of 200 to 270. The run with the small bound was not repeated after the last step.
+**Test.** That test now also requires that the mappings go, and fails with `retain:true`. It then passed 30 of 30 runs, four at once, at a load of 200 to 270. With the small bound it passed 100 of 100, at a load of about 130.
 
 **Costs.** Memory that jemalloc gives back is mapped anew, and speed was not measured. The worker may hold 128 MB more, and starts with a larger code cache.
 
