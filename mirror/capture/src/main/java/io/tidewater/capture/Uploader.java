@@ -3,7 +3,9 @@ package io.tidewater.capture;
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.log.Epoch;
+import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.Segment;
@@ -147,15 +149,15 @@ final class Uploader {
         Duration patience =
                 PATIENCE.plus(PATIENCE_PER_MEGABYTE.multipliedBy(bytes.length).dividedBy(1 << 20));
         long startNanos = environment.nanoTime();
-        // Only this epoch's one writer uses the name, so an object that exists is from an earlier attempt.
         var _ = RETRY.call(
                 environment,
                 () -> {
                     if (stopped) {
                         throw new CancellationException("Capture has stopped");
                     }
-                    return environment.hedged(
+                    CreateResult result = environment.hedged(
                             patience, () -> store.create(object, bytes).definite());
+                    return Retries.requireOwn(store, object, bytes, result);
                 },
                 StoreException.class,
                 e -> {

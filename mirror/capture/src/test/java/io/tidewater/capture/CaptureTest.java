@@ -10,6 +10,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Position;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.log.Epoch;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
@@ -77,6 +78,20 @@ class CaptureTest {
         assertThat(published().changes).isEqualTo(source.committed);
         assertThat(List.of(published().head().serveThrough().value(), source.publishedPosition))
                 .containsOnly(source.position());
+    }
+
+    /** As in a bucket that was emptied under a running capture. */
+    @Test
+    void objectsThatAnEarlierMirrorLeftAreNotTakenForItsOwn() {
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            var _ = store.create(Metalog.objectKey(new Epoch(epoch), epoch), new byte[4000]);
+        }
+        RandomTraffic traffic = new RandomTraffic(source, 1);
+        traffic.run(3000);
+        traffic.commitAll();
+        run(capture, Duration.ofSeconds(30));
+
+        assertThat(published().changes).isEqualTo(source.committed);
     }
 
     @Test

@@ -1,8 +1,12 @@
 package io.tidewater.objects;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** Repeats requests that got no answer, a few times, and then leaves the failure to the caller's own loop. */
@@ -17,7 +21,28 @@ public final class Retries {
         return POLICY.call(environment, request, StoreException.class, e -> !e.permanent());
     }
 
-    /** Stores an object under a key that no one else writes, so that finding it there means an earlier attempt landed. */
+    /** Stores an object that a log entry is to name. See {@link #requireOwn}. */
+    public static void createOwn(Environment environment, ObjectStore store, String key, byte[] bytes) {
+        call(environment, () -> requireOwn(store, key, bytes, store.create(key, bytes).definite()));
+    }
+
+    /**
+     * An object that exists is mostly that of an earlier attempt. But a bucket that is emptied or restored under running
+     * nodes keeps what they wrote last, under names that the log hands out again.
+     *
+     * @throws IllegalStateException if the key holds other bytes, so that the writer must begin again under new names
+     */
+    @CanIgnoreReturnValue
+    public static CreateResult requireOwn(ObjectStore store, String key, byte[] bytes, CreateResult result) {
+        if (result instanceof CreateResult.Exists) {
+            byte[] found = store.get(key)
+                    .orElseThrow(() -> new StoreException(key + " was deleted while it was written.", null, false));
+            checkState(Arrays.equals(found, bytes), "The store already holds another object named %s.", key);
+        }
+        return result;
+    }
+
+    /** Stores an object unless the key is taken. Either way, one is there afterwards. */
     public static void createUnique(Environment environment, ObjectStore store, String key, byte[] bytes) {
         call(environment, () -> store.create(key, bytes).definite());
     }

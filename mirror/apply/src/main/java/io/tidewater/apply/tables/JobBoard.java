@@ -45,7 +45,7 @@ final class JobBoard {
 
     /** Empty if another node was first, or the job has been withdrawn. */
     Optional<Rewrite> claim(ObjectNames.Owner job, String claimant) {
-        bench.create(key(job, CLAIM), claimant.getBytes(UTF_8));
+        bench.offer(key(job, CLAIM), claimant.getBytes(UTF_8));
         return claimant(job)
                 .filter(claimant::equals)
                 .flatMap(_ -> bench.get(key(job, JOB)))

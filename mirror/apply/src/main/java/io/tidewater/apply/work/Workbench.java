@@ -97,8 +97,13 @@ public final class Workbench {
         return Lists.transform(Retries.call(environment, () -> store.list(prefix, after, limit)), ObjectInfo::key);
     }
 
-    /** If the key is taken, its object stays. */
+    /** Fails if the key holds other bytes. */
     public void create(String key, byte[] bytes) {
+        Retries.createOwn(environment, store, key, bytes);
+    }
+
+    /** If the key is taken, its object stays. */
+    public void offer(String key, byte[] bytes) {
         Retries.createUnique(environment, store, key, bytes);
     }
 
