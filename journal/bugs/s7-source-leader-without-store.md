@@ -12,6 +12,6 @@ The leader hands over only if a follower passes within 2 s, it then fails the sa
 **Tests.** `CutOffLeaderTest` refuses one node's writes alone, and fails on the old source. `SuccessionTest.aLeaderThatIsCutOff…` cuts off all three, sees no handover through four probes, and then frees one.
 The outside check `source-leader-without-store` holds.
 
-**Costs.** Open transactions roll back, as in any change of leader. A route that passes small objects and stalls large ones passes the probe.
+**Costs.** Open transactions roll back, as in any change of leader. The first probe [was too small](leader-with-stuck-uploads.md), and now writes an object of its own.
 
 **Tried to break it.** Only by reading, which found nothing, and by the outside check, which holds on a machine at a load of about 200.

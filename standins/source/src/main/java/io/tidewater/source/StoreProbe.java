@@ -1,23 +1,26 @@
 package io.tidewater.source;
 
-import io.tidewater.objects.ObjectInfo;
+import io.tidewater.log.Epoch;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.Metalog;
 
-/** Shows that this node can list, read and write the store, as capture must, without adding anything to it. */
+/** Shows that this node can list, read and write the store, as capture must. */
 final class StoreProbe {
+    /** A route may pass small packets and lose full ones. */
+    private static final int BYTES = 256 << 10;
+
     private StoreProbe() {}
 
     /**
-     * It sends the metalog's oldest entry again. Should cleanup have just deleted that, it comes back below the floor, as it
-     * would from a stalled writer.
+     * Its object is of the epoch that has no writer, so cleanup takes one that is left behind for an orphan.
      *
      * @throws io.tidewater.objects.StoreException if a request gets no answer
      */
-    static void run(ObjectStore store) {
-        for (ObjectInfo entry : store.list(Metalog.NAME + "/", "", 1)) {
-            store.get(entry.key())
-                    .ifPresent(bytes -> store.create(entry.key(), bytes).definite());
-        }
+    static void run(ObjectStore store, String node) {
+        String key = Metalog.objectKey(Epoch.ZERO, Integer.toUnsignedLong(node.hashCode()));
+        var _ = store.list(Metalog.NAME + "/", "", 1);
+        var _ = store.create(key, new byte[BYTES]).definite();
+        var _ = store.get(key);
+        store.delete(key);
     }
 }

@@ -8,21 +8,37 @@ import io.tidewater.testkit.FaultyStore;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CutOffLeaderTest {
     @Test
     void aLeaderThatAloneCannotWriteToTheStoreGivesWay(@TempDir Path directory) throws SQLException {
+        assertGivesWay(
+                directory,
+                route -> route.follow((request, _) ->
+                        request == FaultyStore.Verb.CREATE ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE),
+                "(1)");
+    }
+
+    @Test
+    void soDoesOneThatCanWriteOnlySmallObjects(@TempDir Path directory) throws SQLException {
+        assertGivesWay(
+                directory,
+                route -> route.passOnly(1500),
+                new Random(1).ints(2000).distinct().mapToObj("(%d)"::formatted).collect(Collectors.joining(",")));
+    }
+
+    private static void assertGivesWay(Path directory, Consumer<FaultyStore> fault, String rows) throws SQLException {
         try (var source = new TestSource(directory, 3, Map.of())) {
             NodeSpec first = source.awaitLeader();
             try (Sql sql = source.connect()) {
                 sql.run("CREATE TABLE t (id int PRIMARY KEY)");
-                source.route(first)
-                        .follow((request, _) -> request == FaultyStore.Verb.CREATE
-                                ? FaultyStore.Fault.REFUSED
-                                : FaultyStore.Fault.NONE);
-                assertThat(sql.outcome("INSERT INTO t VALUES (1)")).isIn("1", "!25006", "!40003");
+                fault.accept(source.route(first));
+                assertThat(sql.outcome("INSERT INTO t VALUES " + rows)).matches("[0-9]+|!25006|!40003");
             }
 
             Eventually.until(

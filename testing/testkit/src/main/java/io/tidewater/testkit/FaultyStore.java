@@ -42,6 +42,7 @@ public final class FaultyStore implements ObjectStore {
     private final ObjectStore store;
     private final List<Supplier<?>> inFlight = Collections.synchronizedList(new ArrayList<>());
     private volatile Script script;
+    private volatile int largestUpload = Integer.MAX_VALUE;
 
     public FaultyStore(ObjectStore store) {
         this(store, (_, _) -> Fault.NONE);
@@ -74,6 +75,11 @@ public final class FaultyStore implements ObjectStore {
         });
     }
 
+    /** Refuses larger uploads from now on, as a route that loses full packets does. */
+    public void passOnly(int bytes) {
+        largestUpload = bytes;
+    }
+
     public int lateRequests() {
         return inFlight.size();
     }
@@ -85,6 +91,9 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public CreateResult create(String key, byte[] bytes) {
+        if (bytes.length > largestUpload) {
+            return new CreateResult.Unknown(new StoreException("The upload timed out", null, false));
+        }
         try {
             return send(Verb.CREATE, key, () -> store.create(key, bytes));
         } catch (StoreException e) {
