@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +93,6 @@ public final class PgServer implements AutoCloseable {
     }
 
     private void accept() {
-        int processId = 0;
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
@@ -104,8 +104,10 @@ public final class PgServer implements AutoCloseable {
                 if (loggingIn > LOGINS_AT_ONCE) {
                     LockSupport.parkNanos(LOGIN_GAP.toNanos());
                 }
+                // Behind a balancer, an id is presented to other nodes too, where it must not name a stranger.
+                int processId;
                 do {
-                    processId = processId % Integer.MAX_VALUE + 1;
+                    processId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
                 } while (connections.containsKey(processId));
                 serve(processId, new Connection(this, socket, processId));
             } catch (IOException e) {

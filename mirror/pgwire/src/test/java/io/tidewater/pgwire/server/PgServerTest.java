@@ -84,6 +84,20 @@ class PgServerTest {
     }
 
     @Test
+    void twoServersGiveTheirSessionsDifferentIds() throws SQLException {
+        int first;
+        try (Connection client = connect("")) {
+            first = client.unwrap(PGConnection.class).getBackendPID();
+        }
+        server.close();
+        server = PgServer.start(ServerOptions.on("127.0.0.1", 0), backend);
+
+        try (Connection client = connect("")) {
+            assertThat(client.unwrap(PGConnection.class).getBackendPID()).isPositive().isNotEqualTo(first);
+        }
+    }
+
+    @Test
     void refusesConnectionsPastTheLimit() throws SQLException {
         try (var _ = connect("");
                 var _ = connect("");
