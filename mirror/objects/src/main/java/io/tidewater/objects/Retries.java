@@ -23,7 +23,9 @@ public final class Retries {
 
     /** Stores an object that a log entry is to name. See {@link #requireOwn}. */
     public static void createOwn(Environment environment, ObjectStore store, String key, byte[] bytes) {
-        call(environment, () -> requireOwn(store, key, bytes, store.create(key, bytes).definite()));
+        call(
+                environment,
+                () -> requireOwn(store, key, bytes, store.create(key, bytes).definite()));
     }
 
     /**

@@ -41,6 +41,26 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
+    void aColumnMayBeNullUntilItsConstraintIsValid() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, NULL)");
+        rig.start();
+        rig.sql("ALTER TABLE t ADD CONSTRAINT has_n %s NOT VALID"
+                .formatted(version >= 18 ? "NOT NULL n" : "CHECK (n IS NOT NULL)"));
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t")
+                        .columns()
+                        .getLast()
+                        .nullable())
+                .isTrue();
+
+        rig.sql("UPDATE t SET n = 1", "ALTER TABLE t VALIDATE CONSTRAINT has_n");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t")
+                        .columns()
+                        .getLast()
+                        .nullable())
+                .isEqualTo(version < 18);
+    }
+
+    @Test
     void ddlAtAnOldSnapshotBesideAnAttachOrADetachLosesNoChange() throws SQLException {
         rig.sql(PARTED, STAGED);
         rig.start();

@@ -243,7 +243,8 @@ public final class SourceNode implements Node {
         @Override
         public CompletableFuture<?> probeStore() {
             return CompletableFuture.runAsync(
-                    () -> StoreProbe.run(shared.store(), context.self().name()), context.environment().io());
+                    () -> StoreProbe.run(shared.store(), context.self().name()),
+                    context.environment().io());
         }
 
         @Override

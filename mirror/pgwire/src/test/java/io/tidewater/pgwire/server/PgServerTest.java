@@ -93,7 +93,9 @@ class PgServerTest {
         server = PgServer.start(ServerOptions.on("127.0.0.1", 0), backend);
 
         try (Connection client = connect("")) {
-            assertThat(client.unwrap(PGConnection.class).getBackendPID()).isPositive().isNotEqualTo(first);
+            assertThat(client.unwrap(PGConnection.class).getBackendPID())
+                    .isPositive()
+                    .isNotEqualTo(first);
         }
     }
 

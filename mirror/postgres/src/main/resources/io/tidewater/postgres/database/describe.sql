@@ -16,7 +16,10 @@ BEGIN RETURN (
     SELECT a.atttypid, a.atttypmod
     UNION ALL SELECT t.typbasetype, t.typtypmod FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype = 'd')
   SELECT json_build_object(
-    'number', a.attnum, 'name', a.attname, 'not_null', a.attnotnull,
+    'number', a.attnum, 'name', a.attname,
+    -- From version 18, a column is marked while its constraint is NOT VALID, and old rows are still null.
+    'not_null', a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+      WHERE conrelid = a.attrelid AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[a.attnum]),
     'stamp', CASE WHEN current_setting('server_version_num')::int >= 170000
       THEN (SELECT xmin::text::bigint FROM pg_attribute WHERE attrelid = a.attrelid AND attnum = a.attnum) ELSE 0 END,
     -- 100 is the database's collation.
