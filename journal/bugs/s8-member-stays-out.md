@@ -10,4 +10,4 @@ A first try timed those 2 s, and restarted a member in a recorded run on a busy 
 **A new group's first leader**, deposed before anyone had its entry 0, took a heartbeat that names no previous entry for proof that its own entry 0 was committed, and could then never replace it.
 `Transport` now lets such a request vouch only for the entries that it carries. `FirstEntryTest` fails without that.
 
-**Tried to break it.** Store tests on one busy core logged no false restart of a candidate. The outside check holds. No other full disk was tried.
+**Tried to break it.** Store tests on one busy core restarted a candidate once, and that was after a failed test had deleted folders under running nodes. The outside check holds. No other full disk was tried.

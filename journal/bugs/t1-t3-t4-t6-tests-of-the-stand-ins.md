@@ -25,6 +25,5 @@ That looks like starvation, but no log shows it. An earlier series, with Ratis's
 | `awaitCopies` | It had lost strictness: it deleted orphans itself, so the test of reaping passed on a store that never reaps them. That test now sees each removal first, and fails on such a store. |
 | The source's election time-out, `Captured` | By reading, as strict: only an SQL error under a new leader is tried again, never a difference. |
 
-**"All nodes serve"** failed again, in three of three tests, with a cold JVM on a third of a core. All nodes were in term 0, and calls to peers timed out while still connecting.
-`PeerChannels` abandons a connection that has been silent for 3 s, even one whose TLS handshake is under way, and starts another. With 60 s in its place the same tests passed, once, on no more processor time.
+**"All nodes serve"** failed again, in three of three tests, with a cold JVM on a third of a core. The cause was [handshakes that started over](slow-handshakes-start-over.md).
 **"Three copies"** did not show again. A wait that ends in vain now prints the nodes' reports.

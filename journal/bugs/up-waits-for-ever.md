@@ -8,6 +8,6 @@
 
 **Fix.** `Standstill` compares the problems without their seconds.
 
-**Test.** `StandstillTest.fallingFurtherBehindIsNoProgress`, which fails when the whole text is compared.
+**Test.** `StandstillTest.fallingFurtherBehindIsNoProgress`, which fails when the whole text is compared. On a cluster whose event triggers were disabled, `up` now exits 1 after 207 s.
 
 **Cost.** `up` also gives up on a wait that would have ended later, as for a lock. The nodes run on.

@@ -38,6 +38,7 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 final class PeerChannels implements AutoCloseable {
     private static final Duration RECONNECT_EVERY = Duration.ofMillis(100);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(3);
+    private static final Duration LONGEST_FIRST_HANDSHAKE = Duration.ofSeconds(12);
 
     /** Held, or the level would be collected with it. */
     private static final Logger GRPC_LOG = Logger.getLogger(ManagedChannel.class.getPackageName());
@@ -122,7 +123,7 @@ final class PeerChannels implements AutoCloseable {
         ClientCalls.asyncUnaryCall(call, request, new StreamObserver<>() {
             @Override
             public void onNext(byte[] value) {
-                link.heardAt = System.nanoTime();
+                link.heard();
                 reply.complete(value);
             }
 
@@ -155,19 +156,28 @@ final class PeerChannels implements AutoCloseable {
 
     private static final class Link {
         final ManagedChannel channel;
-        volatile long heardAt = System.nanoTime();
+        private volatile long heardAt = System.nanoTime();
+        private volatile boolean everHeard;
+        private volatile long patienceNanos = ABANDON_AFTER.toNanos();
         private volatile long retriedAt = System.nanoTime();
 
         Link(ManagedChannel channel) {
             this.channel = channel;
         }
 
+        void heard() {
+            heardAt = System.nanoTime();
+            everHeard = true;
+        }
+
         /** Left alone, gRPC and TCP each wait up to two minutes before they try a peer again. */
         void recoverFrom(Throwable failure) {
             long now = System.nanoTime();
             if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-                if (now - heardAt > ABANDON_AFTER.toNanos()) {
+                if (now - heardAt > (everHeard ? ABANDON_AFTER.toNanos() : patienceNanos)) {
                     heardAt = now;
+                    // In a cold JVM on a busy machine a handshake takes long, and each new one would slow the rest.
+                    patienceNanos = Math.min(2 * patienceNanos, LONGEST_FIRST_HANDSHAKE.toNanos());
                     channel.enterIdle();
                 }
             } else if (now - retriedAt > RECONNECT_EVERY.toNanos()) {

@@ -1,0 +1,13 @@
+# Starved nodes never connected to each other
+
+**Found by** a tester (a model) who looked for the cause of "Waited in vain until all nodes serve".
+
+**How it showed.** With a cold JVM on a third of a core, three of three store tests failed to start. All nodes stayed in term 0, and calls to peers timed out while still connecting.
+
+**Cause.** `PeerChannels` abandons a connection that has been silent for 3 s, so that TCP's back-off does not prolong a partition. That also ended TLS handshakes that took longer, and began others.
+
+**Fix.** Until a peer has answered once, the wait doubles, up to 12 s. After that it is 3 s, as before.
+
+**Test.** `PeerChannelsTest`, whose relay holds each connection for 5 s. It fails without the fix. With it the three store tests passed beside a busy loop on their one core, in one run.
+
+**Cost.** A node that starts while it is cut off may take some seconds longer to notice that the partition has healed.
