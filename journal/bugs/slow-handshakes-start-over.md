@@ -8,6 +8,6 @@
 
 **Fix.** Until a peer has answered once, the wait doubles, up to 12 s. After that it is 3 s, as before.
 
-**Test.** `PeerChannelsTest`, whose relay holds each connection for 5 s. It fails without the fix. With it the three store tests passed beside a busy loop on their one core, in one run.
+**Test.** `PeerChannelsTest`, whose relay holds each connection for 5 s. It fails without the fix. Beside a busy loop on their one core, the three store tests all passed with it and all failed without, in one run each.
 
 **Cost.** A node that starts while it is cut off may take some seconds longer to notice that the partition has healed.
