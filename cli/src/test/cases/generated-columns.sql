@@ -16,7 +16,15 @@ CREATE TABLE vault (id int PRIMARY KEY, pin int, twin int GENERATED ALWAYS AS (p
 INSERT INTO lines (id, qty, note) VALUES (1, 2, 'a'), (2, NULL, NULL);
 INSERT INTO totals VALUES (1, 20), (2, 3), (9, 50);
 INSERT INTO odd VALUES (1);
+CREATE TABLE early (id int PRIMARY KEY, price numeric(10, 2), tax numeric(10, 2) GENERATED ALWAYS AS (price * 0.0825) STORED,
+  twice numeric(10, 2) GENERATED ALWAYS AS (price * 2) STORED);
+CREATE TABLE late (LIKE early INCLUDING ALL);
+INSERT INTO early VALUES (1, 19.99);
+INSERT INTO late VALUES (1, 19.99);
+ALTER TABLE early ALTER tax TYPE numeric(12, 4), ALTER twice TYPE numeric(12, 4);
 -- after
+ALTER TABLE late ALTER tax TYPE numeric(12, 4);
+ALTER TABLE late ALTER twice TYPE numeric(12, 2);
 INSERT INTO lines (id, qty, note) VALUES (3, 5, 'b');
 ALTER TABLE lines RENAME qty TO amount;
 INSERT INTO vault VALUES (1, 1234);
@@ -32,6 +40,10 @@ SELECT id, (SELECT count(*) FROM vault) FROM odd;
 SELECT * FROM odd; -- or 0A000
 SELECT own FROM odd; -- or 0A000
 SELECT id FROM odd WHERE words IS NULL; -- or 0A000
+SELECT id, price, twice FROM early;
+SELECT id, price, twice FROM late;
+SELECT tax FROM early; -- or 0A000
+SELECT tax FROM late; -- or 0A000, 55000
 -- The source has no row for these, so the mirror must not show one.
 SELECT twin FROM vault WHERE current_database() IN ('live', 'applied'); -- or 0A000, 42703
 SELECT secret FROM vault WHERE current_database() IN ('live', 'applied'); -- or 42703, 42703

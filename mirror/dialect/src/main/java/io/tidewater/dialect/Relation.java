@@ -26,7 +26,14 @@ public sealed interface Relation {
      * @param expression in PostgreSQL's dialect, over the other columns; null if a query that uses it must fail
      */
     record Computed(
-            int id, String name, SqlType type, @Nullable String expression) {}
+            int id, String name, SqlType type, @Nullable String expression, Standing standing) {
+        /** Whether the expression gives the values that the source has stored. */
+        public enum Standing {
+            SOUND,
+            UNCHECKED,
+            DIFFERING
+        }
+    }
 
     /** A column that the table has at the source alone. Its {@code id} gives its place among the others. */
     record Excluded(int id, String name) {}

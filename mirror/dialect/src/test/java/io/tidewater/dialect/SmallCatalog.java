@@ -35,7 +35,8 @@ final class SmallCatalog implements Catalog {
     @Override
     public List<Relation.Computed> computedColumns(Relation.Table table) {
         return table.name().equals("generated")
-                ? List.of(new Relation.Computed(NOTE + 1, "next", SqlType.INT8, "id + 1"))
+                ? List.of(new Relation.Computed(
+                        NOTE + 1, "next", SqlType.INT8, "id + 1", Relation.Computed.Standing.SOUND))
                 : List.of();
     }
 

@@ -51,7 +51,13 @@ final class ComputedColumns {
 
     private static Expr value(Analysis analysis, Relation.Table table, Relation.Computed column, FromNamespace stored) {
         String reason = "it needs an excluded column, a collation or a function of the source's own";
-        if (column.expression() != null) {
+        SqlState state = SqlState.FEATURE_NOT_SUPPORTED;
+        if (column.standing() == Relation.Computed.Standing.UNCHECKED) {
+            state = SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+            reason = "capture has yet to compare its values at the source with its expression";
+        } else if (column.standing() == Relation.Computed.Standing.DIFFERING) {
+            reason = "the source has stored other values than its expression gives, as after a change of its type";
+        } else if (column.expression() != null) {
             try {
                 Expr value = analysis.expressions(Scope.ofDefinition(List.of()).inner(stored))
                         .analyze(Parser.expression(column.expression()));
@@ -62,8 +68,7 @@ final class ComputedColumns {
         }
         String message = "the generated column \"%s\" of table \"%s\" cannot be computed here: %s"
                 .formatted(column.name(), table.name(), reason);
-        Expr failure =
-                analysis.functions.call("#fail", Expr.text(SqlState.FEATURE_NOT_SUPPORTED.code()), Expr.text(message));
+        Expr failure = analysis.functions.call("#fail", Expr.text(state.code()), Expr.text(message));
         return Core.ifPresent(failure, Expr.nothing(column.type()));
     }
 }

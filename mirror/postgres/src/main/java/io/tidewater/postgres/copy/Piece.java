@@ -7,6 +7,7 @@ import io.tidewater.postgres.read.SourceSnapshot;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.GeneratedColumn;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,9 @@ final class Piece implements AutoCloseable {
 
     /** With a key: the hash of each row's. */
     int[] hashes = {};
+
+    /** The generated columns whose expressions do not give these rows' values. */
+    List<GeneratedColumn> differing = List.of();
 
     private final List<ByteOutput> bundles = new ArrayList<>();
     private final Spool overflow;

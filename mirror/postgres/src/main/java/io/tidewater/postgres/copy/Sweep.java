@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.postgres.read.GenerationCheck;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
@@ -128,6 +129,7 @@ final class Sweep implements AutoCloseable {
                                 workshop.newFile());
                         try {
                             filler.fill(visit, piece, isLast);
+                            piece.differing = GenerationCheck.differing(visit, table, range);
                         } catch (RuntimeException e) {
                             piece.close();
                             throw e;

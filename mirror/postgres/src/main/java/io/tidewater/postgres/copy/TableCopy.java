@@ -4,7 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.GeneratedColumn;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pieces of one table's copy to the stream. It runs on capture's thread. */
@@ -27,6 +30,9 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     final Workshop workshop;
     final int id;
+
+    /** What the pieces have shown, until the catalog is told. */
+    final Set<GeneratedColumn> differing = new HashSet<>();
 
     Sweep.Place next = Sweep.Place.START;
 
@@ -104,6 +110,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     final void passed(Piece piece) {
         next = Sweep.Place.after(piece.range);
+        differing.addAll(piece.differing);
         workshop.copiedRows.add(piece.rows());
     }
 

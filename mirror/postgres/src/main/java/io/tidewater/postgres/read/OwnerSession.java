@@ -69,20 +69,40 @@ public final class OwnerSession implements AutoCloseable {
             String list = IntStream.range(0, outputs.size())
                     .mapToObj(i -> outputs.get(i).expression() + " AS c" + i)
                     .collect(Collectors.joining(", "));
+            return asOwner(outputs, rows(list, condition));
+        }
+
+        /**
+         * Has one row if any of those that meet the condition passes the test. Only the owner parses the test, since
+         * reading a constant can run the checks of a domain.
+         */
+        CopyOut copyFirst(List<String> columns, String condition, String test) throws SQLException {
+            String rows = rows(columns.stream().map(Quoting::identifier).collect(Collectors.joining(", ")), condition);
+            return asOwner(
+                    List.of(new Output("true", PgType.BOOL)),
+                    "SELECT true FROM (%s) tested WHERE %s LIMIT 1".formatted(rows, test));
+        }
+
+        /** A query for the owner to run next. */
+        private String rows(String list, String condition) {
             String query = "SELECT %s FROM ONLY %s WHERE %s".formatted(list, access.relation(), condition);
-            String columns = IntStream.range(0, outputs.size())
-                    .mapToObj(i -> "c%d pg_catalog.%s"
-                            .formatted(
-                                    i, Quoting.identifier(outputs.get(i).type().typeName())))
-                    .collect(Collectors.joining(", "));
             // Going back to the savepoint undoes what the last query's functions have set.
             link.run("ROLLBACK TO visit");
             if (!access.isOwn() && !access.ownerSeesAll()) {
                 // A view lends our right to read the table, and none of our rights to the functions.
                 link.run("CREATE TEMP VIEW lent AS %s; GRANT SELECT ON pg_temp.lent TO %s"
                         .formatted(query, access.owner()));
-                query = "TABLE pg_temp.lent";
+                return "TABLE pg_temp.lent";
             }
+            return query;
+        }
+
+        private CopyOut asOwner(List<Output> outputs, String query) throws SQLException {
+            String columns = IntStream.range(0, outputs.size())
+                    .mapToObj(i -> "c%d pg_catalog.%s"
+                            .formatted(
+                                    i, Quoting.identifier(outputs.get(i).type().typeName())))
+                    .collect(Collectors.joining(", "));
             return link.copies()
                     .copyOut("COPY (%s) TO STDOUT (FORMAT binary)"
                             .formatted(

@@ -10,6 +10,7 @@ import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.PartitionFilter;
 import io.tidewater.postgres.tables.SourceColumn;
 import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.postgres.tables.StoredGenerations;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
@@ -176,6 +177,7 @@ public final class Upkeep {
                 .filter(from -> known(notice)
                         // A copy under way reads only the leaves that it began with.
                         .filter(into -> !catalog.isPending(into) && stored.isWorthMoving(from, into))
+                        .filter(into -> StoredGenerations.vouchesFor(from, into))
                         .isPresent())
                 .toList();
         Set<Long> filled = new HashSet<>();
@@ -220,6 +222,10 @@ public final class Upkeep {
                     table,
                     wrong.stream().map(SourceColumn::number).collect(Collectors.toSet()),
                     "DDL changed its values");
+        }
+        Set<Integer> doubted = StoredGenerations.doubtedAfter(before.source(), table.source(), rewritten);
+        if (!doubted.isEmpty() && !isEmpty) {
+            known(notice).filter(it -> it.id() == before.id()).ifPresent(it -> catalog.check(it, doubted));
         }
     }
 

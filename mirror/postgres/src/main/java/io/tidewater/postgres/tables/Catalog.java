@@ -7,6 +7,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
 import java.util.Collection;
@@ -216,6 +217,36 @@ public final class Catalog {
         } else {
             LOG.info("Reading {} again for its columns {}: {}", table.source(), columnNumbers, reason);
             redefine(table, table.awaitingRefill(columnNumbers));
+        }
+    }
+
+    /** These generated columns cannot be used until the source's values have been compared with their expressions. */
+    public void check(MirroredTable table, Set<Integer> columnNumbers) {
+        if (isPending(table) || !table.lacking().isEmpty()) {
+            copyAgain(table, "the values of a generated column must be checked");
+        } else {
+            LOG.info("Checking the generated columns {} of {}", columnNumbers, table.source());
+            redefine(
+                    table,
+                    table.withDoubts(table.doubts()
+                            .withUnchecked(columnNumbers, table.schema().version() + 1)));
+        }
+    }
+
+    /** A row of an unfinished table has another value than the column's expression gives. */
+    public void differs(int tableId, GeneratedColumn column) {
+        MirroredTable table = unfinished.get(tableId);
+        if (table == null || table.doubts().differing().contains(column.id())) {
+            return;
+        }
+        if (StoredGenerations.of(table.source()).contains(column)) {
+            LOG.warn(
+                    "Queries cannot use the generated column {} of {}: its stored values are not those of its expression",
+                    column.name(),
+                    table.source());
+            redefine(table, table.withDoubts(table.doubts().withDiffering(column.id())));
+        } else {
+            check(table, Set.of(column.id()));
         }
     }
 

@@ -8,6 +8,7 @@ import io.tidewater.table.filter.Gap;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -73,11 +74,24 @@ public record MirroredTable(
                 .orElseThrow();
     }
 
-    /** The version at which a column last came to await a {@link Refill}, or zero if none does. */
+    /** The version at which a column last came to await a {@link Refill} or a check, or zero if none does. */
     public int lastRewritten() {
+        return Math.max(lastAwaitedRefill(), doubts().since());
+    }
+
+    /** The same for refills alone. */
+    public int lastAwaitedRefill() {
         return schema.columns().stream()
                 .flatMap(column -> Refill.since(column).stream())
                 .reduce(0, Math::max);
+    }
+
+    GeneratedDoubts doubts() {
+        return GeneratedDoubts.of(schema);
+    }
+
+    MirroredTable withDoubts(GeneratedDoubts doubts) {
+        return with(source, schema.sourceColumns(), labels, lacking, doubts);
     }
 
     /** Whether its rows can be found again by their key once these columns have other values. */
@@ -98,7 +112,9 @@ public record MirroredTable(
                 source.columns().stream()
                         .map(it -> Refill.cleared(columnOf(it), !it.notNull()))
                         .toList(),
-                labels);
+                labels,
+                lacking,
+                doubts().checked());
     }
 
     MirroredTable without(Set<Long> partitions) {
@@ -128,19 +144,24 @@ public record MirroredTable(
     }
 
     MirroredTable withFirstGroupCopied() {
-        return with(source, schema.sourceColumns(), labels, lacking.subList(1, lacking.size()));
+        return with(source, schema.sourceColumns(), labels, lacking.subList(1, lacking.size()), doubts());
     }
 
     private MirroredTable with(SourceTable now, List<Column> columns, EnumLabels nowLabels) {
-        return with(now, columns, nowLabels, lacking);
+        return with(now, columns, nowLabels, lacking, doubts());
     }
 
     private MirroredTable with(
-            SourceTable now, List<Column> columns, EnumLabels nowLabels, List<Set<Long>> nowLacking) {
+            SourceTable now,
+            List<Column> columns,
+            EnumLabels nowLabels,
+            List<Set<Long>> nowLacking,
+            GeneratedDoubts doubts) {
         var draft = new MirroredTable(
                 now, schema(id(), 0, now, columns, now.attributes()), false, textColumns, nowLabels, List.of());
         Attributes attributes = Gap.listedIn(
-                now.attributes().with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
+                doubts.listedIn(now.attributes())
+                        .with(Grants.FIRST_ID, schema.attributes().get(Grants.FIRST_ID)),
                 nowLacking.stream()
                         .flatMap(Set::stream)
                         .sorted()
@@ -213,7 +234,7 @@ public record MirroredTable(
                 ? lacking
                 : Stream.concat(lacking.stream(), Stream.of(filled)).toList();
         // Rows that are being copied depend on the columns staying as they are.
-        return Optional.of(with(now, columns, labels.after(source, now), nowLacking))
+        return Optional.of(with(now, columns, labels.after(source, now), nowLacking, doubts()))
                 .filter(it -> nowLacking.isEmpty() || (it.hasShapeOf(this) && it.lastRewritten() == 0));
     }
 

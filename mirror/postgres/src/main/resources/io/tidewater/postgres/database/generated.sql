@@ -39,8 +39,9 @@ CREATE OR REPLACE FUNCTION @mirror@.generated_columns (root oid) RETURNS text LA
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated <> '') THEN RETURN NULL; END IF;
   RETURN (SELECT json_agg(json_build_object('id', attnum, 'name', attname,
-      'type', @mirror@.describe_column(a) ->> 'type_name', 'expression', @mirror@.generation(a)) ORDER BY attnum)
-    FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
+      'type', described ->> 'type_name', 'expression', @mirror@.generation(a),
+      'stored', CASE WHEN attgenerated = 's' THEN json_build_object('type', described -> 'type', 'typmod', described -> 'typmod') END) ORDER BY attnum)
+    FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
       AND attnum NOT IN (SELECT attnum FROM @mirror@.sent_columns(root))
       AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(root) WHERE named));
 END $$;

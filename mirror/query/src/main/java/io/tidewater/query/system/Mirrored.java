@@ -10,6 +10,7 @@ import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.GeneratedColumn;
+import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
@@ -46,13 +47,24 @@ public record Mirrored(TableSchema schema, boolean feed) {
     List<Relation.Computed> computedColumns() {
         return feed
                 ? List.of()
-                : GeneratedColumn.of(schema).stream()
+                : GeneratedColumn.of(schema.attributes()).stream()
                         .map(column -> new Relation.Computed(
                                 column.id(),
                                 column.name(),
                                 SqlType.parse(column.type()),
-                                column.expression().orElse(null)))
+                                column.expression().orElse(null),
+                                standing(column)))
                         .toList();
+    }
+
+    private Relation.Computed.Standing standing(GeneratedColumn column) {
+        GeneratedDoubts doubts = GeneratedDoubts.of(schema);
+        if (doubts.differing().contains(column.id())) {
+            return Relation.Computed.Standing.DIFFERING;
+        }
+        return doubts.unchecked().contains(column.id())
+                ? Relation.Computed.Standing.UNCHECKED
+                : Relation.Computed.Standing.SOUND;
     }
 
     List<Relation.Excluded> excludedColumns() {

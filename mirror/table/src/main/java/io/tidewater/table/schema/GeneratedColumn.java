@@ -11,11 +11,18 @@ import java.util.Optional;
  * @param id gives its place among the stored columns
  * @param type the source's name for it
  * @param expression SQL over the stored columns; empty if the mirror cannot be sure to compute the same
+ * @param stored the type in which the source keeps its values; empty if it computes them as they are read
  */
-public record GeneratedColumn(int id, String name, String type, Optional<String> expression) {
-    public static List<GeneratedColumn> of(TableSchema table) {
-        return table.attributes()
-                .get("generated")
+public record GeneratedColumn(int id, String name, String type, Optional<String> expression, Optional<Stored> stored) {
+    public record Stored(long type, int typmod) {}
+
+    /** Whether the mirror computes it while the source stores it, so that the two can differ. */
+    public boolean needsCheck() {
+        return stored.isPresent() && expression.isPresent();
+    }
+
+    public static List<GeneratedColumn> of(Attributes table) {
+        return table.get("generated")
                 .map(json -> List.of(Json.parse(json.getBytes(StandardCharsets.UTF_8), GeneratedColumn[].class)))
                 .orElse(List.of());
     }

@@ -1,0 +1,18 @@
+# A retyped generated column showed values that the source never had
+
+**Found by** a tester (a model) of clients and connectors.
+
+**How it showed.** On PostgreSQL 15, `tax numeric(10,2) GENERATED ALWAYS AS (price * rate) STORED` was changed to `numeric(12,4)`. The source kept `1.6500`, and the mirror answered `1.6492`. `verify` passed.
+
+**Cause.** PostgreSQL casts the stored values and does not evaluate the expression again. Before version 18 the log lacks them, so the mirror computes the column, under its new type. The catalog keeps no trace of the change.
+
+**Fix.** Each piece of a copy has the source compare such columns with their expressions (`GenerationCheck`), and one that differs gets `0A000`. Only the table's owner parses and runs the expression.
+A change of type that may round otherwise marks the column as unchecked in the same commit. It gets `55000` until a pass over the table has judged it. The rest of the table stays readable, and the feed gets no rows.
+A mirrored table with a differing column is read again when it is attached as a partition.
+
+**Tests.** `RetypedGeneratedColumnsTest` and the case `generated-columns.sql`.
+
+**Cost.** Before version 18, a copy scans each piece once more for each stored generated column. A longer `varchar` needs a pass too, since the shorter one cut off spaces. So does each such column after an upgrade from 0.3.0.
+Tables have the new attribute `generated_doubts`.
+
+**Left.** The pieces have a snapshot each. If updates moved every differing row to a page that was already read, the pass would miss them. `verify` and the audit do not compare these columns.

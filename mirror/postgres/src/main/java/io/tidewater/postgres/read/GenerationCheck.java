@@ -1,0 +1,50 @@
+package io.tidewater.postgres.read;
+
+import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.tables.SourceColumn;
+import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.postgres.tables.StoredGenerations;
+import io.tidewater.table.schema.GeneratedColumn;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.postgresql.copy.CopyOut;
+
+/** Has PostgreSQL compare the stored values of generated columns with what their expressions give now. */
+public final class GenerationCheck {
+    /** The classes of errors that say nothing of the expression: the connection, resources, locks and the like. */
+    private static final Pattern PASSING = Pattern.compile("(08|25|40|53|55|57|58|XX)...");
+
+    private GenerationCheck() {}
+
+    /** Those that differ in some row of the range. A leaf's last range takes in the pages that updates have added. */
+    public static List<GeneratedColumn> differing(OwnerSession.Visit visit, SourceTable table, PageRange range) {
+        String condition = range.end() < range.leaf().pages() ? range.condition() : range.onward();
+        return StoredGenerations.of(table).stream()
+                .filter(column -> differs(visit, table, column, condition))
+                .toList();
+    }
+
+    private static boolean differs(
+            OwnerSession.Visit visit, SourceTable table, GeneratedColumn column, String condition) {
+        List<String> columns = Stream.concat(table.columns().stream().map(SourceColumn::name), Stream.of(column.name()))
+                .toList();
+        String test = "format('%%L', %s) COLLATE \"C\" <> format('%%L', %s) COLLATE \"C\""
+                .formatted(
+                        Quoting.identifier(column.name()), column.expression().orElseThrow());
+        try {
+            CopyOut copy = visit.copyFirst(columns, condition, test);
+            while (copy.readFromCopy() != null) {
+                // Only the count matters.
+            }
+            return copy.getHandledRowCount() > 0;
+        } catch (SQLException e) {
+            if (e.getSQLState() == null || PASSING.matcher(e.getSQLState()).matches()) {
+                throw new DatabaseException(e);
+            }
+            return true; // The source has a value where the expression gives none.
+        }
+    }
+}
