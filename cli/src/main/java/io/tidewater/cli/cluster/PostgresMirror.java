@@ -8,6 +8,7 @@ import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.Primaries;
 import io.tidewater.postgres.SlotClaim;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
@@ -58,7 +59,7 @@ public final class PostgresMirror {
     }
 
     static void install(ClusterConfig config) {
-        try (Link link = Database.of(config).connect()) {
+        try (Link link = Primaries.sole(config).connect()) {
             IncludedTables.requireMatches(link, config);
             Installation.install(link, config);
         }
@@ -66,7 +67,7 @@ public final class PostgresMirror {
 
     /** Returns false if there was nothing to remove. */
     public static boolean uninstall(LocalCluster cluster) {
-        try (Link link = Database.of(cluster.config()).connect()) {
+        try (Link link = Primaries.sole(cluster.config()).connect()) {
             Dependents.requireNone(link);
             stopCapture(cluster);
             return Installation.uninstall(link, System.err::println);

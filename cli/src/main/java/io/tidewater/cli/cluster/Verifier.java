@@ -9,6 +9,7 @@ import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.postgres.PostgresCaptureNode;
+import io.tidewater.postgres.Primaries;
 import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -80,7 +81,7 @@ public final class Verifier {
     }
 
     private static Result verifyPostgres(ClusterConfig config, ObjectStore store, ExactReader reader) {
-        try (SourceDigests source = SourceDigests.take(config)) {
+        try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {
             long position = PostgresCaptureNode.positionOf(source.endOfLog(), config, store);
             Snapshot snapshot = snapshotAt(reader, position);
             var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshot));

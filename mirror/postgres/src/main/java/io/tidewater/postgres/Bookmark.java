@@ -23,6 +23,7 @@ import java.util.Optional;
  *
  * @param history drawn anew with each replication slot
  * @param run drawn anew at each resume
+ * @param lineage absent up to version 0.3.0
  * @param positionShift a position is the end of its commit in the log plus this, which is zero unless the log has gone back
  * @param previousCommit the end of the commit before, from where reading brings this commit again
  * @param commitTime with {@code commit}, tells this commit from one that another history has in its place
@@ -33,6 +34,7 @@ import java.util.Optional;
 record Bookmark(
         long history,
         long run,
+        Lineage lineage,
         long positionShift,
         long previousCommit,
         long commit,
@@ -48,6 +50,7 @@ record Bookmark(
     record OldCopy(int tableId) {}
 
     Bookmark {
+        lineage = Objects.requireNonNullElse(lineage, Lineage.UNKNOWN);
         copies = Objects.requireNonNullElse(
                 copies,
                 copy.map(old -> List.of(CopyProgress.lost(old.tableId()))).orElse(List.of()));

@@ -66,6 +66,8 @@ final class Follower implements AutoCloseable {
     private final Lessons lessons;
     private final CatalogStore catalogs;
     private final Database database;
+    private final Lineage lineage;
+    private final PrimaryWatch primaryWatch;
     private final MirrorWriter mirrorWriter;
     private final Catalog catalog;
     private final Upkeep upkeep;
@@ -108,17 +110,19 @@ final class Follower implements AutoCloseable {
         this.lessons = lessons;
         this.catalogs = catalogs;
         this.mirrorWriter = mirrorWriter;
-        this.database = Database.of(context.config());
+        this.database = Database.of(context.config()).on(start.server());
+        this.lineage = start.lineage();
         this.standbys = new Standbys(database);
         this.receipts = new Receipts(database);
         this.catalog = new Catalog(start.catalog(), mirrorWriter);
         this.housekeeper = new Housekeeper(database, start.catalog().database(), this::leaveSlot);
+        this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
         this.copier = new Copier(context, catalog, mirrorWriter, housekeeper);
         this.readers = readers;
         this.upkeep = new Upkeep(catalog, new StoredRows(mirrorWriter, this::atLastCommit));
-        this.auditor = new Auditor(context.config(), catalog, housekeeper, new Published());
+        this.auditor = new Auditor(context.config(), database, catalog, housekeeper, new Published());
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
-        this.slot = new SlotReader(context.config(), start.from(), binary);
+        this.slot = new SlotReader(context.config(), database, start.from(), binary);
         var lookAhead = new LookAhead(slot.queue());
         this.changes = new ChangeDecoder(
                 catalog,
@@ -149,6 +153,11 @@ final class Follower implements AutoCloseable {
         receipts.close();
     }
 
+    private void doubtPrimary(ResumeRequest doubt) {
+        lessons.doubtsPrimary = true;
+        housekeeper.fail(doubt);
+    }
+
     /** Called once. If it fails, this follower must still be closed. */
     void begin() {
         standbys.connect();
@@ -167,6 +176,7 @@ final class Follower implements AutoCloseable {
         // While rebuilding, having to read a transaction again would start all copies over.
         slot.streamAfter(stage == Stage.REBUILDING ? Long.MAX_VALUE : lessons.unstreamedThrough);
         slot.start();
+        primaryWatch.start();
         housekeeper.start(catalog.stored().tables().stream()
                 .map(table -> table.source().oid())
                 .toList());
@@ -289,6 +299,7 @@ final class Follower implements AutoCloseable {
         var bookmark = new Bookmark(
                 start.history(),
                 start.run(),
+                lineage,
                 start.positionShift(),
                 previous,
                 end,
@@ -340,6 +351,7 @@ final class Follower implements AutoCloseable {
                         .toList(),
                 housekeeper.lockWait(),
                 standbys.problem().or(receipts::problem),
+                primaryWatch.problems(),
                 housekeeper.health(),
                 start.positionShift(),
                 commits.sum(),
@@ -360,6 +372,7 @@ final class Follower implements AutoCloseable {
             List<String> copies,
             Optional<String> lockWait,
             Optional<String> standbyWait,
+            List<String> hostProblems,
             Optional<Housekeeper.Health> health,
             long positionShift,
             long commits,
@@ -393,7 +406,8 @@ final class Follower implements AutoCloseable {
 
     @Override
     public void close() {
-        try (slot;
+        try (primaryWatch;
+                slot;
                 standbys;
                 receipts;
                 auditor;

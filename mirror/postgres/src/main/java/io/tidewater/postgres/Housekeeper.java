@@ -116,6 +116,12 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         return lockWait.or(facts::lockWait);
     }
 
+    /** Makes {@link #check} throw. Any thread may call it. */
+    void fail(RuntimeException cause) {
+        failure = cause;
+        onFailure.run();
+    }
+
     void check() {
         RuntimeException failed = failure;
         if (failed != null) {
@@ -222,8 +228,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             } catch (InterruptedException | CancellationException _) {
                 // Closed.
             } catch (RuntimeException e) {
-                failure = e;
-                onFailure.run();
+                fail(e);
             }
         }));
     }

@@ -26,6 +26,9 @@ final class Lessons {
     /** The history whose last published commit is not in the database's log. */
     OptionalLong lostHistory = OptionalLong.empty();
 
+    /** Whether another server may be the primary, so that even a slow host must be heard. */
+    volatile boolean doubtsPrimary;
+
     /** Whether every table has been described under this process's choice of tables and columns. */
     volatile boolean followsChoice;
 }

@@ -136,6 +136,7 @@ public final class PostgresCaptureNode implements Node {
                     .ifPresent(table -> problems.add(
                             "Waiting for a lock on %s, which another transaction holds.".formatted(table)));
             progress.standbyWait().ifPresent(problems::add);
+            problems.addAll(progress.hostProblems());
             problems.addAll(progress.copies());
             if (progress.mirrorRead().compareTo(NOTABLE_SILENCE) > 0) {
                 problems.add(

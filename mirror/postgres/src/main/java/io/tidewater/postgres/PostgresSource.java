@@ -16,6 +16,7 @@ import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.IncludedTables;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Server;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.postgres.disk.JournaledMap;
@@ -83,19 +84,20 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (store.isLost()) { // It can be read, but not written.
             context.environment().sleep(HEAD_START);
         }
-        SlotLease taken = takeLease();
+        Server server = choosePrimary(published);
+        SlotLease taken = takeLease(server);
         lease = taken;
         try {
-            resumeWith(taken, published);
+            resumeWith(server, taken, published);
         } catch (RuntimeException e) {
             close(); // Another node may fare better.
             throw e;
         }
     }
 
-    private void resumeWith(SlotLease lease, Optional<SourceCursor> published) {
-        Start start = plan(lease.link(), published);
-        Slot.allowFailover(lease.link(), database);
+    private void resumeWith(Server server, SlotLease lease, Optional<SourceCursor> published) {
+        Start start = plan(server, lease.link(), published);
+        Slot.allowFailover(lease.link(), database.on(server));
         Installation.recordShift(lease.link(), start.positionShift());
         var disk = new JournaledMap(
                 context.self().dataDir().resolve("row-index"),
@@ -115,10 +117,21 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         recover(index, start);
     }
 
-    private SlotLease takeLease() {
+    private Server choosePrimary(Optional<SourceCursor> published) {
+        try {
+            Server server = Primaries.choose(database, Lineage.of(published.map(Bookmark::of)), lessons.doubtsPrimary);
+            lessons.doubtsPrimary = false;
+            return server;
+        } catch (RuntimeException e) {
+            standingBy = false;
+            throw e;
+        }
+    }
+
+    private SlotLease takeLease(Server server) {
         boolean isTaken = false;
         try {
-            Optional<SlotLease> free = SlotLease.take(database);
+            Optional<SlotLease> free = SlotLease.take(database.on(server));
             isTaken = free.isEmpty();
             return free.orElseThrow(() ->
                     new UserError("Another capture node is reading this database. This one takes over if that stops."));
@@ -127,15 +140,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
     }
 
-    private Start plan(Link link, Optional<SourceCursor> cursor) {
+    private Start plan(Server server, Link link, Optional<SourceCursor> cursor) {
         Optional<Bookmark> published = cursor.map(Bookmark::of);
         Catalog.Stored catalog = published
                 .map(it -> catalogAt(it, cursor).orCopiedThrough(it.copiedThrough()))
                 .orElse(Catalog.Stored.EMPTY);
-        if (link.test("SELECT pg_is_in_recovery()")) {
-            throw new UserError(
-                    "%s is a standby. Capture goes on once its address leads to the primary.".formatted(database));
-        }
         if (!Installation.exists(link)) {
             throw new UserError(
                     "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
@@ -166,6 +175,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (published.isPresent() && recovery.isEmpty()) {
             Bookmark last = published.get();
             return new Start(
+                    server,
                     identity,
                     last.history(),
                     run,
@@ -182,6 +192,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         long from = createSlot(link);
         long shift = Math.max(0, cursor.map(at -> at.position().value()).orElse(0L) - from);
         return new Start(
+                server,
                 identity,
                 context.environment().newId().getLeastSignificantBits(),
                 run,

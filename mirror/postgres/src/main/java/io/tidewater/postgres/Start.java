@@ -1,17 +1,20 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.database.Server;
 import io.tidewater.postgres.tables.Catalog;
 import java.util.Optional;
 
 /**
  * Where a {@link Follower} begins.
  *
+ * @param server the only one from which it reads
  * @param from the place in the log from which it reads
  * @param published the last commit in the metalog, of this history or of one that was lost
  * @param recovery why the published tables cannot be continued, if they cannot
  * @param sameHistory whether the database is known to have gone on from the last published commit
  */
 record Start(
+        Server server,
         String identity,
         long history,
         long run,
@@ -21,6 +24,10 @@ record Start(
         Optional<Bookmark> published,
         Optional<String> recovery,
         boolean sameHistory) {
+    Lineage lineage() {
+        return Lineage.continuedOn(server, published);
+    }
+
     /** The commit to go on from, unless every table must be copied. */
     Optional<Bookmark> continued() {
         return published.filter(_ -> recovery.isEmpty());

@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,6 +211,115 @@ class HistoryTest {
 
             rig.assertMirrored();
         }
+    }
+
+    @Test
+    void aFormerPrimaryThatReturnsIsNotFollowed() throws Exception {
+        TestPostgres successor = standby(true);
+        rig.stopCapture();
+        rig.set("source.url", urlOf(primary.port(), successor.port()));
+        primary.stop();
+        successor.promote();
+        rig.moveTo(successor);
+        rig.startCapture();
+        rig.sql("INSERT INTO t VALUES (-1, 'only on the successor')");
+        rig.assertMirrored();
+        long history = rig.history();
+        primary.start();
+        rig.stopCapture();
+        rig.startCapture();
+        rig.awaitProblem("The former primary at 127.0.0.1:" + primary.port());
+        rig.sql("UPDATE t SET v = 'later' WHERE id < 5");
+        List<String> kept = contents(rig.assertMirrored());
+        rig.assertDigestsMatch();
+        assertThatThrownBy(() -> Primaries.sole(rig.config())).hasMessageContaining("each take writes");
+
+        successor.stop();
+        rig.awaitProblem("leads to a former primary");
+        assertThat(contents(rig.published())).isEqualTo(kept);
+        successor.start();
+        rig.reconnect();
+        rig.assertMirrored();
+        assertThat(rig.history()).isEqualTo(history);
+
+        successor.stop();
+        rig.moveTo(primary);
+        rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
+        Eventually.until("the operator's choice is copied", () -> rig.history() != history);
+        rig.assertMirrored();
+    }
+
+    @Test
+    void captureStopsWhileTwoServersMayBeThePrimary() throws Exception {
+        TestPostgres trial = standby(false);
+        long history = rig.history();
+        trial.promote();
+        rig.awaitProblem("cannot tell which is the primary");
+        assertThat(rig.report().serving()).isFalse();
+        rig.sql("DELETE FROM t WHERE id > 500");
+        trial.stop();
+
+        rig.assertMirrored();
+        assertThat(rig.history()).isEqualTo(history);
+    }
+
+    @Test
+    void captureMovesWithTheAddressThoughTheFormerPrimaryRuns() throws Exception {
+        TestPostgres successor = standby(false);
+        try (var address = new Relay(primary.port())) {
+            rig.stopCapture();
+            rig.set("source.url", urlOf(address.port()));
+            rig.startCapture();
+            rig.caughtUp();
+            long history = rig.history();
+            Database before = Primaries.followed(rig.config(), rig.store);
+            successor.promote();
+            address.moveTo(successor.port());
+            rig.moveTo(successor);
+            rig.sql("INSERT INTO t VALUES (-1, 'only on the successor')");
+
+            Eventually.until("the successor is copied", () -> rig.history() != history);
+            List<String> kept = contents(rig.assertMirrored());
+            assertThatThrownBy(before::connect).hasMessageContaining("has restarted or been replaced");
+
+            address.moveTo(primary.port());
+            rig.awaitProblem("leads to a former primary");
+            assertThat(contents(rig.published())).isEqualTo(kept);
+        }
+    }
+
+    /** The copy of the disk has the slot, as a former primary does. */
+    @Test
+    void aRestoreToALowerTimelineIsFollowedThoughTheOtherHostIsDown() throws Exception {
+        TestPostgres successor = standby(false);
+        primary.stop();
+        primary.backUp();
+        primary.start();
+        rig.reconnect();
+        rig.sql(LOST_ROWS);
+        rig.caughtUp();
+        long first = rig.history();
+        primary.stop();
+        successor.promote();
+        rig.moveTo(successor);
+        Eventually.until("the successor is copied", () -> rig.history() != first);
+        successor.stop();
+        long second = rig.history();
+        primary.restore();
+        primary.start();
+        rig.moveTo(primary);
+
+        Eventually.until("the backup is copied", () -> rig.history() != second);
+        rig.assertMirrored();
+    }
+
+    private String urlOf(int... ports) {
+        return rig.url()
+                .replaceFirst(
+                        "@[^/]+",
+                        IntStream.of(ports)
+                                .mapToObj(port -> "127.0.0.1:" + port)
+                                .collect(joining(",", "@", "")));
     }
 
     /** Capture then has both addresses. */

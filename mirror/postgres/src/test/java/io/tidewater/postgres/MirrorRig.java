@@ -319,7 +319,7 @@ final class MirrorRig implements AutoCloseable {
     /** Does what {@code verify} does, which works under traffic. */
     void assertDigestsMatch() {
         ExactReader reader = reader();
-        try (SourceDigests source = SourceDigests.take(config)) {
+        try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {
             tick();
             Snapshot snapshot = reader.at(
                             new Position(PostgresCaptureNode.positionOf(source.endOfLog(), config, store)),

@@ -239,7 +239,7 @@ class RecoveryTest extends OnEachVersion {
             }
             committed.set(message[offset] == 'C' && !ids.isEmpty());
         };
-        try (var reader = new SlotReader(rig.config(), from, true)) {
+        try (var reader = new SlotReader(rig.config(), Database.of(rig.config()), from, true)) {
             reader.streamAfter(Long.MAX_VALUE);
             reader.start();
             Eventually.until("a quarter has come", () -> {
@@ -270,7 +270,7 @@ class RecoveryTest extends OnEachVersion {
             Slot.createAnew(link);
         }
         rig.sql("INSERT INTO history VALUES (2, 0)");
-        try (var reader = new SlotReader(rig.config(), from, true)) {
+        try (var reader = new SlotReader(rig.config(), Database.of(rig.config()), from, true)) {
             reader.start();
             assertThatThrownBy(() -> Eventually.until(
                             "the stream brings something", () -> reader.queue().poll(Duration.ZERO, (_, _) -> {}) > 0))

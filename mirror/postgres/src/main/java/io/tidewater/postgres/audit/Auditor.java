@@ -91,14 +91,14 @@ public final class Auditor implements AutoCloseable {
     private long rowsDueNanos;
     private volatile long dueNanos;
 
-    public Auditor(ClusterConfig config, Catalog catalog, Copier.Requests requests, Mirror mirror) {
+    public Auditor(ClusterConfig config, Database database, Catalog catalog, Copier.Requests requests, Mirror mirror) {
         this.catalog = catalog;
         this.requests = requests;
         this.mirror = mirror;
         this.lostRows = new LostRows(Environment.SYSTEM, mirror, catalog);
         this.interval = config.get(Settings.SOURCE_AUDIT_INTERVAL);
-        this.links = new Links(Database.of(config));
-        this.recheck = new Recheck(config, catalog, requests, mirror);
+        this.links = new Links(database);
+        this.recheck = new Recheck(config, database, catalog, requests, mirror);
         this.rowCheck = new RowCheck(mirror, requests, comparedRows, misses);
         this.dueNanos =
                 System.nanoTime() + Comparators.min(interval, CATALOG_INTERVAL).toNanos();

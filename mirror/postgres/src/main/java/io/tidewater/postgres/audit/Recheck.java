@@ -46,12 +46,12 @@ final class Recheck implements AutoCloseable {
     private @Nullable CompletableFuture<List<Verdict>> round;
     private volatile long dueNanos = System.nanoTime();
 
-    Recheck(ClusterConfig config, Catalog catalog, Copier.Requests requests, Auditor.Mirror mirror) {
+    Recheck(ClusterConfig config, Database database, Catalog catalog, Copier.Requests requests, Auditor.Mirror mirror) {
         this.config = config;
         this.catalog = catalog;
         this.requests = requests;
         this.mirror = mirror;
-        this.links = new Links(Database.of(config));
+        this.links = new Links(database);
     }
 
     /** On capture's thread, at the end of a transaction. */

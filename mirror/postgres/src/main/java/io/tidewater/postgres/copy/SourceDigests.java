@@ -33,20 +33,22 @@ public final class SourceDigests implements AutoCloseable {
     private static final long PAGES_PER_QUERY = 2 * PageRange.USUAL_PAGES;
 
     private final ClusterConfig config;
+    private final Database database;
     private final Link link;
     private final long endOfLog;
     private final String snapshot;
 
-    private SourceDigests(ClusterConfig config, Link link, long endOfLog) {
+    private SourceDigests(ClusterConfig config, Database database, Link link, long endOfLog) {
         this.config = config;
+        this.database = database;
         this.link = link;
         this.endOfLog = endOfLog;
         this.snapshot = SourceSnapshot.export(link);
     }
 
     /** Waits for the transactions that are now writing to end. Only a new slot ties a snapshot to a place. */
-    public static SourceDigests take(ClusterConfig config) {
-        return take(config, new Links(Database.of(config)));
+    public static SourceDigests take(ClusterConfig config, Database database) {
+        return take(config, new Links(database));
     }
 
     /** @param links closing them from another thread ends the wait */
@@ -60,7 +62,10 @@ public final class SourceDigests implements AutoCloseable {
             link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
                     + Quoting.literal(created.getLast()));
             return new SourceDigests(
-                    config, link, LogSequenceNumber.valueOf(created.getFirst()).asLong());
+                    config,
+                    links.database(),
+                    link,
+                    LogSequenceNumber.valueOf(created.getFirst()).asLong());
         } catch (RuntimeException e) {
             link.close();
             throw e;
@@ -78,8 +83,7 @@ public final class SourceDigests implements AutoCloseable {
      */
     public Map<TableSchema, RowDigest> compute(List<TableSchema> mirrored) {
         Map<TableSchema, RowDigest> digests = new HashMap<>();
-        try (var readers =
-                new Readers(Database.of(config), Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
+        try (var readers = new Readers(database, Math.toIntExact(config.get(Settings.SOURCE_COPY_WORKERS)))) {
             for (long oid : Installation.tables(link)) {
                 SourceTable.describe(link, oid).ifPresent(source -> {
                     MirroredTable table = MirroredTable.create(0, source, false, textColumns(source, mirrored));
@@ -92,7 +96,7 @@ public final class SourceDigests implements AutoCloseable {
 
     /** Of one table, over one further connection. Once the snapshot's own is closed, it fails at the next piece. */
     public RowDigest digest(MirroredTable table) {
-        try (var readers = new Readers(Database.of(config), 1)) {
+        try (var readers = new Readers(database, 1)) {
             return digest(readers, table);
         }
     }

@@ -13,13 +13,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import org.postgresql.util.PSQLState;
 
 /**
  * The mirrored database.
  *
  * @param name of this mirror's schema, publication and replication slot there
+ * @param server the only one that connections may reach, if they must all see one history
  */
-public record Database(SourceUrl url, String name, String messagePrefix) {
+public record Database(SourceUrl url, String name, String messagePrefix, Optional<Server> server) {
     /** Every connection prints values alike, so that copy, stream and verify agree. */
     private static final String SESSION = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
@@ -35,6 +37,10 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
 
     private static final String LOGIN_SECONDS = "10";
 
+    Database(SourceUrl url, String name, String messagePrefix) {
+        this(url, name, messagePrefix, Optional.empty());
+    }
+
     public static Database of(ClusterConfig config) {
         String secret = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
                 .hashString("postgres messages", UTF_8)
@@ -43,6 +49,15 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
                 SourceUrl.parse(config.get(Settings.SOURCE_URL)),
                 "tidewater_" + config.id().toString().replace("-", "").substring(0, 12),
                 "tidewater_" + secret.substring(0, 24));
+    }
+
+    /** Its connections fail once that server has restarted, or its address leads to another. */
+    public Database on(Server primary) {
+        return new Database(url, name, messagePrefix, Optional.of(primary));
+    }
+
+    Database only(String host) {
+        return new Database(url.only(host), name, messagePrefix);
     }
 
     public Optional<Database> standby() {
@@ -86,11 +101,13 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
         properties.putAll(driverOptions);
         int patience = Integer.parseInt(properties.getProperty("socketTimeout", "0"));
         // A frozen host accepts connections, and would keep the driver from ever trying the next.
-        properties.setProperty("socketTimeout", url.properties().getOrDefault("connectTimeout", LOGIN_SECONDS));
+        properties.setProperty("socketTimeout", loginSeconds());
+        SourceUrl address = server.map(it -> url.only(it.host())).orElse(url);
         try {
-            var link = new Link(DriverManager.getConnection(url.jdbcUrl(), properties), name);
+            var link = new Link(DriverManager.getConnection(address.jdbcUrl(), properties), name);
             try {
                 link.run(settings);
+                server.ifPresent(expected -> requireRun(link, expected));
                 Ownership.require(link);
                 link.limitSilence(Duration.ofSeconds(patience));
             } catch (RuntimeException e) {
@@ -100,6 +117,18 @@ public record Database(SourceUrl url, String name, String messagePrefix) {
             return link;
         } catch (SQLException e) {
             throw new DatabaseException(e);
+        }
+    }
+
+    private String loginSeconds() {
+        return url.properties().getOrDefault("connectTimeout", LOGIN_SECONDS);
+    }
+
+    private static void requireRun(Link link, Server expected) {
+        if (!Server.Run.of(link).equals(Optional.of(expected.run()))) {
+            throw new DatabaseException(new SQLException(
+                    "The server at %s has restarted or been replaced.".formatted(expected.host()),
+                    PSQLState.CONNECTION_REJECTED.getState()));
         }
     }
 

@@ -16,6 +16,10 @@ public final class Links implements AutoCloseable {
         this.database = database;
     }
 
+    public Database database() {
+        return database;
+    }
+
     public Link connect() {
         return track(database.connect());
     }

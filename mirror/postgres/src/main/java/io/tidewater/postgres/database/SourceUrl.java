@@ -62,6 +62,14 @@ public record SourceUrl(String hosts, String database, ImmutableMap<String, Stri
         return new SourceUrl(parts.group(3), requireNonNull(database), ImmutableMap.copyOf(properties));
     }
 
+    public List<String> eachHost() {
+        return Splitter.on(',').splitToList(hosts);
+    }
+
+    SourceUrl only(String host) {
+        return new SourceUrl(host, database, properties);
+    }
+
     /** The same address for reaching a standby, if it names several hosts. */
     Optional<SourceUrl> standby() {
         return Optional.of(hosts)

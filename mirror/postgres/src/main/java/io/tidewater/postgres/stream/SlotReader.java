@@ -86,9 +86,9 @@ public final class SlotReader implements AutoCloseable {
     private Duration lastPatience = STALL_PATIENCE;
 
     /** Brings the commits that start at or after {@code from}. */
-    public SlotReader(ClusterConfig config, long from, boolean binary) {
+    public SlotReader(ClusterConfig config, Database database, long from, boolean binary) {
         this.config = config;
-        this.database = Database.of(config);
+        this.database = database;
         this.links = new Links(database);
         this.binary = binary;
         this.catchUpBytes = config.get(Settings.SOURCE_CATCH_UP_BACKLOG).orElse(128 << 20);

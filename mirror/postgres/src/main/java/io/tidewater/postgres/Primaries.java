@@ -1,0 +1,118 @@
+package io.tidewater.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
+import io.tidewater.base.UserError;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Server;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Decides which server is the database's primary. The driver would take the first that accepts writes. */
+public final class Primaries {
+    /** What the other hosts get once the expected primary has answered. {@link PrimaryWatch} hears the slower ones. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final RetryPolicy UNTIL_FOLLOWED =
+            RetryPolicy.every(Duration.ofMillis(500)).atMost(120);
+
+    private Primaries() {}
+
+    /** The database on the one server that takes writes, for a command that cannot ask the store. */
+    public static Database sole(ClusterConfig config) {
+        Database database = Database.of(config);
+        return database.on(choose(database, Lineage.UNKNOWN, true));
+    }
+
+    /** The database on the server that the mirror follows. After a failover, capture gets a minute to arrive there. */
+    public static Database followed(ClusterConfig config, ObjectStore store) {
+        Database database = Database.of(config);
+        Server server = choose(database, published(config, store), false);
+        if (!UNTIL_FOLLOWED.poll(
+                Environment.SYSTEM,
+                () -> {
+                    Lineage now = published(config, store);
+                    return now.equals(Lineage.UNKNOWN) || now.isOn(server);
+                },
+                Boolean::booleanValue)) {
+            throw new UserError("The mirror does not yet follow the primary at %s. `tidewater status` says why."
+                    .formatted(server.host()));
+        }
+        return database.on(server);
+    }
+
+    private static Lineage published(ClusterConfig config, ObjectStore store) {
+        return Lineage.of(Bookmark.newestCursor(config, store).map(Bookmark::of));
+    }
+
+    /**
+     * The one primary that the mirror has not left. A higher timeline proves nothing: a standby may be promoted for a
+     * trial, and a backup restored to a lower one.
+     *
+     * @param hearAll whether to wait for hosts that hang even if the expected primary answers
+     * @throws UserError if there is none, or several
+     */
+    static Server choose(Database database, Lineage lineage, boolean hearAll) {
+        List<CompletableFuture<Optional<Server>>> answers = database.url().eachHost().stream()
+                .map(host -> CompletableFuture.supplyAsync(
+                        () -> Server.at(database, host).filter(server -> takesWrites(database, server)),
+                        Environment.SYSTEM.io()))
+                .toList();
+        CompletableFuture<Boolean> all = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .handle((_, _) -> true);
+        while (!Environment.SYSTEM.await(all, POLL)) {
+            if (!hearAll && found(answers).stream().anyMatch(lineage::isOn)) {
+                var _ = Environment.SYSTEM.await(all, GRACE);
+                break;
+            }
+        }
+        List<Server> primaries = found(answers);
+        if (primaries.isEmpty()) {
+            throw whyNone(database, answers);
+        }
+        List<Server> candidates =
+                primaries.stream().filter(server -> !lineage.hasLeft(server)).toList();
+        if (candidates.isEmpty()) {
+            throw new UserError(
+                    "%s leads to a former primary, which lacks the commits since the mirror left it. Tidewater waits for the present primary. To give those commits up and copy every table from this server, run SELECT pg_drop_replication_slot('%s') on it."
+                            .formatted(primaries.getFirst().host(), database.name()));
+        }
+        if (candidates.stream().map(Server::run).distinct().count() > 1) {
+            throw new UserError(
+                    "%s each take writes, and Tidewater cannot tell which is the primary. Stop the wrong one, or take it out of source.url."
+                            .formatted(candidates.stream().map(Server::host).collect(joining(" and "))));
+        }
+        return candidates.getFirst();
+    }
+
+    /** Among several hosts, clients too pass over one that is read-only by default. */
+    static boolean takesWrites(Database database, Server server) {
+        return !server.readOnly() || database.url().eachHost().size() == 1;
+    }
+
+    private static List<Server> found(List<CompletableFuture<Optional<Server>>> answers) {
+        return answers.stream()
+                .filter(answer -> answer.state() == CompletableFuture.State.SUCCESS)
+                .flatMap(answer -> answer.resultNow().stream())
+                .toList();
+    }
+
+    private static RuntimeException whyNone(Database database, List<CompletableFuture<Optional<Server>>> answers) {
+        return answers.stream()
+                .filter(answer -> answer.state() == CompletableFuture.State.FAILED)
+                .map(CompletableFuture::exceptionNow)
+                .map(cause -> cause instanceof RuntimeException failure ? failure : new CompletionException(cause))
+                .findFirst()
+                .orElseGet(
+                        () -> new UserError("%s is a standby. Tidewater goes on once its address leads to the primary."
+                                .formatted(database)));
+    }
+}

@@ -1,0 +1,46 @@
+package io.tidewater.postgres.database;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * A primary, as one connection found it.
+ *
+ * @param host the one of the URL's hosts that led to it
+ * @param readOnly whether its transactions are so by default, which is one way to fence it
+ * @param slotConfirmed see {@link Slot#confirmed}; empty if it lacks the mirror's slot
+ */
+public record Server(String host, Run run, boolean readOnly, long endOfLog, OptionalLong slotConfirmed) {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /**
+     * A server's time as a primary, from one start to the next. It writes one history.
+     *
+     * @param timeline the system's identifier and the timeline's number, which each promotion raises
+     */
+    public record Run(String timeline, String started) {
+        /** Empty on a standby. */
+        static Optional<Run> of(Link link) {
+            return link.query("""
+                            SELECT system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8),
+                              extract(epoch FROM pg_postmaster_start_time())::text
+                            FROM pg_control_system() WHERE NOT pg_is_in_recovery()""", row -> new Run(row.getString(1), row.getString(2))).stream()
+                    .findFirst();
+        }
+    }
+
+    /** Opens a new connection, since an open one does not move with an address. Empty if the host is a standby. */
+    public static Optional<Server> at(Database database, String host) {
+        try (Link link = database.only(host).connect(PATIENCE)) {
+            return Run.of(link)
+                    .map(run -> new Server(
+                            host,
+                            run,
+                            link.test(
+                                    "SELECT reset_val::bool FROM pg_settings WHERE name = 'default_transaction_read_only'"),
+                            Slot.endOfLog(link),
+                            Slot.find(link).stream().mapToLong(Slot::confirmed).findFirst()));
+        }
+    }
+}
