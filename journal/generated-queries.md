@@ -59,8 +59,10 @@ We expected the wrong values in the Java functions, which copy PostgreSQL by han
 | 500,000, at `8403da8`; time ran out | 407,356 | 20,382 | 71,101 | 1,157 | 1 | 3 |
 | 500,000, at `2d63f6e`; time ran out | 408,075 | 19,988 | 70,771 | 1,162 | 0 | 4 |
 | 250,000, at `743c6ad` | 203,869 | 10,091 | 35,448 | 590 | 1 | 1 |
+| 400,000, at `a900d1a`, half in en_US | 327,067 | 15,243 | 56,745 | 945 | 0 | 0 |
+| 450,000, at `c103833`, 250,000 in en_US; time ran out | 367,992 | 17,215 | 63,726 | 1,066 | 0 | 1 |
 
-Every difference is mended or refused, but for four errors of the last three runs and those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, and once a stale hashed subplan.
+Every difference is mended or refused, but for the error of the thirteenth run and those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, and once a stale hashed subplan.
 
 | run | wrong rows of ours | differences in errors only |
 |---|---|---|
@@ -71,9 +73,10 @@ Every difference is mended or refused, but for four errors of the last three run
 | Sixth | None. | `pg_typeof` did not compute its argument. The epoch of a huge interval; a constant null key with no rows. |
 | Seventh | None. PostgreSQL overflows to the time `28:00:54` for the least interval, which we now refuse. | The order of two errors in an array's cast; JSON records beside no row. |
 | Eighth | Twice, a join on arrays in a correlated subquery. | A percentile under a null fraction did not compute its values. |
-| Ninth | A join in a lateral subquery that reads an outer array. | **Still open**, both `22003` where PostgreSQL answers: an unused fallback that overflows `money`, and `lead` of an array that is always null, with a default. |
-| Tenth | Three times, a non-greedy match that ended inside a surrogate pair. | **Still open:** `make_timestamptz` gives `22008` for a second that PostgreSQL accepts. |
-| Eleventh | None. | **Still open:** we answer `i IN (1::real, 8.25e80)`, whose constant PostgreSQL finds too large for `real`. |
+| Ninth | A join in a lateral subquery that reads an outer array. | [Since mended](bugs/u4-generated-queries-differ.md), both `22003` where PostgreSQL answers: an unused fallback that overflows `money`, and `lead` of an array that is always null, with a default. |
+| Tenth | Three times, a non-greedy match that ended inside a surrogate pair. | Since mended: `make_timestamptz` gives `22008` for a second that PostgreSQL accepts. |
+| Eleventh | None. | Since mended: we answer `i IN (1::real, 8.25e80)`, whose constant PostgreSQL finds too large for `real`. |
+| Thirteenth | None. | **Still open, with no test:** `XX000`, an internal error of DuckDB's binder, from `scripts/fuzz 1 1799217179029222`. Within `EXISTS`, a recursion joins a `WITH` query that reads the outer row. The cause was not sought. |
 
 The eighth run's wrong rows came after three million queries without any. DuckDB's hash join loses rows when an array follows a constant key and some key is null, which bare DuckDB 1.5.6 shows too.
 Arrays are now compared for equality by their sort keys. DuckDB also joins on an outer array that a subquery reads. Our probes and 25,000 queries about arrays found no loss there, and then the ninth run did.
@@ -91,4 +94,4 @@ A query costs about 9 ms of processor time in all.
 ## What it does not try
 
 `min` and `max` of `bytea`, which we answer and version 15 does not; the clock and random functions; catalog queries; sums of inexact floats in no given
-order; collations other than `C`; and tables of more than a few hundred rows.
+order; collations other than `C` and en_US; and tables of more than a few hundred rows.

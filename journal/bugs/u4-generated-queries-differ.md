@@ -25,4 +25,4 @@ The journal did not keep the first three queries, so we wrote our own from its d
 
 **Open.** That is far from the million that was wanted. The machine was shared, and gave about 150 queries a second.
 
-**Tried to break it.** Siblings of the four errors agreed with PostgreSQL 15. The longer run, half of it in en_US, is in [generated queries](../generated-queries.md).
+**Tried to break it.** Siblings of the four errors agreed with PostgreSQL 15. Another 850,000 [generated queries](../generated-queries.md), 450,000 of them in en_US, gave no wrong row and one `XX000`, which is open.
