@@ -3,6 +3,7 @@ package io.tidewater.simulation;
 import io.tidewater.apply.ApplyControl;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
+import io.tidewater.query.agree.Membership;
 import io.tidewater.query.agree.MembershipLog;
 import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.FollowerOptions;
@@ -38,6 +39,8 @@ import java.util.random.RandomGenerator;
 public final class Simulation {
     private static final Duration FRESH = Duration.ofSeconds(30);
     private static final Duration TIDY = Duration.ofMinutes(2);
+    /** Longer than a seat is kept for a member that was left out. */
+    private static final Duration STEADY = Duration.ofSeconds(15);
     private static final Duration TICK = Duration.ofMillis(100);
 
     /** @param digest of every write to the store, with its time and bytes */
@@ -138,6 +141,7 @@ public final class Simulation {
         }
         // Waiting out the retention takes a while.
         if (random.nextInt(4) == 0) {
+            requireSteadyMembership();
             requireTidy();
         }
     }
@@ -241,6 +245,20 @@ public final class Simulation {
                 database);
     }
 
+    /** Memberships are never deleted, so new ones must cease. */
+    private void requireSteadyMembership() {
+        var log = new MembershipLog(ledger, clock);
+        requireWithin(
+                TIDY,
+                Promise.TIDY,
+                () -> {
+                    Membership before = log.newest(Membership.NONE);
+                    clock.sleep(STEADY);
+                    return log.newest(before).equals(before);
+                },
+                () -> "memberships pile up");
+    }
+
     /** Every object that is of no use now must go. */
     private void requireTidy() {
         // Only a new epoch of capture shows that an upload which arrived after its batch was cleaned up is an orphan.
@@ -251,7 +269,7 @@ public final class Simulation {
         garbage.removeIf(
                 key -> key.startsWith("floors/") || key.startsWith("control/") || key.startsWith(MembershipLog.PREFIX));
         garbage.removeAll(ledger.needed());
-        garbage.removeAll(ledger.pinned());
+        garbage.removeAll(ledger.pinned(plan.pinnedSlots()));
         requireWithin(
                 TIDY,
                 Promise.TIDY,

@@ -35,7 +35,7 @@ import java.util.stream.LongStream;
  * entry ever created in each slot, whatever the nodes believe.
  */
 public final class Ledger implements ObjectStore {
-    private static final Pattern PIN = Pattern.compile("pins/(?<owner>(?<log>\\w+)/\\w+)/(?<first>\\d+)-(?<last>\\d+)");
+    private static final Pattern PIN = Pattern.compile("pins/(?<owner>(?<log>\\w+)/\\w+)/(?<first>\\d+)-\\d+");
 
     private final MemoryStore store = new MemoryStore();
     private final Source source;
@@ -98,8 +98,8 @@ public final class Ledger implements ObjectStore {
         return needed;
     }
 
-    /** Each reader's last pin on each log, and its slots. They must stay, since the reader may only be paused. */
-    public Set<String> pinned() {
+    /** Each reader's last pin on each log, and so many slots from its first. They must stay, since the reader may only be paused. */
+    public Set<String> pinned(int slots) {
         Map<String, Matcher> lastPins = new TreeMap<>();
         keys().stream()
                 .sorted()
@@ -109,7 +109,8 @@ public final class Ledger implements ObjectStore {
         Set<String> pinned = new TreeSet<>();
         for (Matcher pin : lastPins.values()) {
             pinned.add(pin.group());
-            LongStream.rangeClosed(Long.parseLong(pin.group("first")), Long.parseLong(pin.group("last")))
+            long first = Long.parseLong(pin.group("first"));
+            LongStream.range(first, first + slots)
                     .forEach(slot -> pinned.add("%s/%020d".formatted(pin.group("log"), slot)));
         }
         return pinned;
