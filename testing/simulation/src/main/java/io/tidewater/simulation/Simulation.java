@@ -41,6 +41,7 @@ public final class Simulation {
     private static final Duration TIDY = Duration.ofMinutes(2);
     /** Longer than a seat is kept for a member that was left out. */
     private static final Duration STEADY = Duration.ofSeconds(15);
+
     private static final Duration TICK = Duration.ofMillis(100);
 
     /** @param digest of every write to the store, with its time and bytes */

@@ -71,6 +71,8 @@ final class Follower {
             Stream.of(Database.values()).map(_ -> new Tail()).toList();
     private volatile @Nullable Loaded loaded;
     private long sweptNanos;
+    private long notedMark = -1;
+    private long notedNanos;
 
     /** When peers last brought an entry although the store had long been silent. */
     private volatile @Nullable Long outpacedNanos;
@@ -126,6 +128,20 @@ final class Follower {
         Long outpaced = outpacedNanos;
         return holdsAllHeardOf(Database.LIVE)
                 && (outpaced == null || environment.nanoTime() - outpaced > SILENCE.toNanos());
+    }
+
+    /** To be called often, since it dates an entry, and following one may first wait long for the store. */
+    synchronized void noteMark() {
+        long mark = tails.get(Database.LIVE.ordinal()).mark();
+        if (mark != notedMark) {
+            notedMark = mark;
+            notedNanos = environment.nanoTime();
+        }
+    }
+
+    synchronized Duration sinceNewEntry() {
+        noteMark();
+        return Duration.ofNanos(environment.nanoTime() - notedNanos);
     }
 
     /** Follows the metalog until {@code live} has that position, which {@code applied} has. Empty if the timeline is lost. */

@@ -5,6 +5,7 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.Snapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,9 @@ public interface Mirror {
     default Optional<SplitRunner> splitRunner() {
         return Optional.empty();
     }
+
+    /** For how long neither the store nor a peer has told it of a new entry in the metalog. */
+    Duration sinceNewEntry();
 
     /** Whether this node has caught up, why not, and its positions, lag and cache figures. */
     NodeReport report();

@@ -168,6 +168,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
 
     /** See {@link MembershipKeeper#pulse}. */
     public void pulse() {
+        follower.noteMark();
         agreeing.orElseThrow().reads.noteRecorded();
         agreeing.orElseThrow().keeper.pulse();
     }
@@ -251,6 +252,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     @Override
     public Optional<SplitRunner> splitRunner() {
         return follower.timeline().map(timeline -> new SplitRunner(timeline.caches()));
+    }
+
+    @Override
+    public Duration sinceNewEntry() {
+        return follower.sinceNewEntry();
     }
 
     @Override

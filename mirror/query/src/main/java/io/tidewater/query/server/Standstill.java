@@ -1,32 +1,39 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.Environment;
-import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.Mirror;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Tells a store that is away for everybody from one that only this node cannot reach. */
 final class Standstill {
+    /** The users are read about once a second, so the store's last entries may follow its last answer. */
+    private static final Duration SLACK = Duration.ofSeconds(5);
+
     private final Mirror mirror;
     private final Environment environment;
-    private long position = -1;
-    private long sinceNanos;
+    private final AtomicLong answeredNanos;
 
     Standstill(Mirror mirror, Environment environment) {
         this.mirror = mirror;
         this.environment = environment;
+        answeredNanos = new AtomicLong(environment.nanoTime());
     }
 
-    /** Whether the node agrees with its peers, none of them has heard of more, and the position has not moved for so long. */
-    synchronized boolean hasLasted(Duration duration) {
-        long latest = mirror.latest(Database.LIVE)
-                .map(snapshot -> snapshot.position().value())
-                .orElse(0L);
-        if (latest != position) {
-            position = latest;
-            sinceNanos = environment.nanoTime();
-        }
-        return environment.nanoTime() - sinceNanos >= duration.toNanos()
+    /** The store has answered a request for the users that was sent at this time. */
+    void noteAnswer(long askedNanos) {
+        answeredNanos.updateAndGet(known -> askedNanos - known > 0 ? askedNanos : known);
+    }
+
+    /**
+     * Whether the node agrees with its peers, and the log has stood still for so long and ever since the store last answered.
+     * If the log went on after that, the store was taking changes that this node has missed.
+     */
+    boolean hasLasted(Duration duration) {
+        Duration unanswered = Duration.ofNanos(environment.nanoTime() - answeredNanos.get());
+        Duration still = mirror.sinceNewEntry();
+        return still.compareTo(duration) >= 0
+                && unanswered.minus(still).compareTo(SLACK) <= 0
                 && mirror.report().serving();
     }
 }

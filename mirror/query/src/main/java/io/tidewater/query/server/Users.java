@@ -48,9 +48,11 @@ public final class Users {
     /** Looks for changes to the users. */
     public void refresh() {
         // Counted from the request, since a slow reply says nothing of the time in between.
-        long until = environment.nanoTime() + timeout.toNanos();
+        long asked = environment.nanoTime();
+        long until = asked + timeout.toNanos();
         try {
             store.refresh();
+            standstill.noteAnswer(asked);
             trustUntil(until);
         } catch (StoreException e) {
             LOG.debug("The users could not be read", e);

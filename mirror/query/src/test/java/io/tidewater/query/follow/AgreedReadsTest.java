@@ -70,6 +70,24 @@ class AgreedReadsTest {
     }
 
     @Test
+    void anEntryIsDatedWhenAPeerTellsOfItHoweverLateItIsFollowed() {
+        MirrorFollower ahead = start("a", true);
+        MirrorFollower cutOff = start("b", false);
+        environment.sleep(Duration.ofSeconds(10));
+        publish();
+        ahead.step();
+        refuseAll();
+        for (int i = 0; i < 10; i++) {
+            cutOff.pulse();
+        }
+
+        environment.sleep(Duration.ofSeconds(7));
+
+        assertThat(position(cutOff)).isEqualTo(1);
+        assertThat(cutOff.sinceNewEntry()).isBetween(Duration.ofSeconds(7), Duration.ofSeconds(8));
+    }
+
+    @Test
     void liveIsNeverBehindWhatAppliedHasShownOnAnyNode() {
         MirrorFollower member = start("a", true);
         MirrorFollower client = start("b", false);

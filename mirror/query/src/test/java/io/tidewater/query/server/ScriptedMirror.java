@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import io.tidewater.base.Environment;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Position;
 import io.tidewater.query.follow.Database;
@@ -18,6 +19,7 @@ import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.RowBlock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -37,9 +39,17 @@ final class ScriptedMirror implements Mirror {
     volatile List<String> problems = List.of();
 
     private volatile State state = new State(0, List.of(), Map.of(), Attributes.NONE);
+    private final Environment clock;
+    private volatile long committedNanos;
+
+    ScriptedMirror(Environment clock) {
+        this.clock = clock;
+        committedNanos = clock.nanoTime();
+    }
 
     /** Commits a table's new schema and rows at the next position. */
     synchronized void commit(TableSchema table, RowBlock rows) {
+        committedNanos = clock.nanoTime();
         Map<Integer, Contents> contents = new HashMap<>(state.contents);
         contents.put(table.id(), new Contents(table, rows));
         List<TableSchema> tables =
@@ -83,6 +93,11 @@ final class ScriptedMirror implements Mirror {
     @Override
     public Optional<Snapshot> latest(Database database) {
         return Optional.of(state);
+    }
+
+    @Override
+    public Duration sinceNewEntry() {
+        return Duration.ofNanos(clock.nanoTime() - committedNanos);
     }
 
     @Override

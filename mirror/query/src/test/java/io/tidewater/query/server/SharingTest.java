@@ -333,6 +333,22 @@ class SharingTest {
         }
     }
 
+    @Test
+    void anOutageDoesNotRenewGrantsOnANodeThatLostTheStoreFirst() throws SQLException {
+        addUser("ana", ALL_TABLES);
+        try (Connection session = server.connect("live", "ana", "ana's password")) {
+            server.wayToStore.follow((_, _) -> FaultyStore.Fault.REFUSED);
+            server.accessClock.sleep(Duration.ofSeconds(10));
+            server.commitNumbers(1);
+            for (int look = 0; look < 5; look++) {
+                server.users.refresh();
+                server.accessClock.sleep(Duration.ofSeconds(10));
+            }
+
+            assertThat(failure(session, "SELECT count(*) FROM numbers")).isEqualTo("57P03");
+        }
+    }
+
     private static CompletableFuture<String> runAway(Connection connection) {
         return CompletableFuture.supplyAsync(() -> failure(connection, RUNAWAY), Environment.SYSTEM.io());
     }

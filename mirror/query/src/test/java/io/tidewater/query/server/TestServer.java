@@ -41,13 +41,13 @@ final class TestServer implements AutoCloseable {
 
     private static final String PASSWORD = "owner";
 
-    final ScriptedMirror mirror = new ScriptedMirror();
     final MemoryStore store = new MemoryStore();
     final FaultyStore wayToStore = new FaultyStore(store);
     final AccessStore access = new AccessStore(wayToStore, Environment.SYSTEM);
     /** Stands still unless a test sleeps on it. */
     final SeededEnvironment accessClock = new SeededEnvironment(1);
 
+    final ScriptedMirror mirror = new ScriptedMirror(accessClock);
     final Users users = new Users(PASSWORD, access, mirror, accessClock, Duration.ofMinutes(1));
     final QueryEngine engine;
     final Metrics metrics;
