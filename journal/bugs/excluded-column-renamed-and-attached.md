@@ -11,4 +11,4 @@ Withholding all of a partition's hidden columns was only reasoned about: each ne
 
 **Tests.** `LastingExclusionsTest.aRenamedColumnStaysOutWhenItsTableBecomesAPartition` and `soDoesOneWhoseTableIsNewerThanThePattern` failed before, on 15 and 18.
 
-**Limits.** A column that is withheld only as a possible copy does not carry that to a parent, unless its table is older than the pattern. Nor does one of a newer table that was renamed under 0.3.0.
+**Limits.** It left out a column that is withheld only as [a possible copy](possible-copy-attached.md).

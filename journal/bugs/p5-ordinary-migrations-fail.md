@@ -17,4 +17,4 @@
 The outside checks `ordinary-migrations-fail` and `repeatable-read-ddl-refused` hold.
 
 **Tried to break it.** A tester (a model) ran 54 migrations as an owner, with and without a mirror, on 18 with the role demoted and on 15 without. Beside the bugs under P1 and P2, [some spellings of `SET UNLOGGED`](set-unlogged-spelled-otherwise.md) failed.
-Still failing: `SET UNLOGGED` in an SQL function, as documented, and the commit of a transaction that grants a column and then sets itself `READ ONLY`.
+Still failing: `SET UNLOGGED` in an SQL function, as documented, and the commit of a transaction that grants a column and then [sets itself `READ ONLY`](read-only-after-ddl.md).

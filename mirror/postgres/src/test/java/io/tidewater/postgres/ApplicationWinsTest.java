@@ -285,10 +285,24 @@ class ApplicationWinsTest extends OnEachVersion {
                 " %s.public.t SET"
                         .formatted(rig.query("SELECT current_database()").getFirst()),
                 "\"t\"SET",
-                " ONLY (t) SET")) {
+                " ONLY (t) SET",
+                " t /* a /* b */ ; */ SET",
+                " t /* -- /* ; /* ; */ */ ; */ SET",
+                " t ALTER id SET DEFAULT length(';'), SET")) {
             rig.sql("ALTER TABLE%s UNLOGGED".formatted(words), "ALTER TABLE t SET LOGGED; INSERT INTO t VALUES (1)");
             rig.assertMirrored();
         }
+    }
+
+    @Test
+    @KnownBug(
+            value = "A transaction that grants a column and then sets itself READ ONLY cannot commit",
+            failsWith = "in a read-only transaction")
+    void aTransactionCanTurnReadOnlyAfterAGrant() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.sql("BEGIN; GRANT SELECT (id) ON t TO PUBLIC; SET TRANSACTION READ ONLY; COMMIT");
+        rig.assertMirrored();
     }
 
     @Test

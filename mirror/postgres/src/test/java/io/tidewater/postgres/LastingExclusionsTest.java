@@ -86,6 +86,24 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
+    void soDoesAPossibleCopyIfItsTableBringsRows() {
+        rig.sql("""
+                CREATE TABLE cards AS SELECT 1 AS id, 4711 AS pin; CREATE TABLE flat (LIKE cards) PARTITION BY LIST (id);
+                CREATE TABLE deep (LIKE cards) PARTITION BY LIST (id); CREATE TABLE boards (LIKE cards) PARTITION BY LIST (id)""");
+        rig.set("source.exclude_columns", "cards.pin");
+        rig.start();
+        rig.sql(
+                "CREATE TABLE backup AS TABLE cards",
+                "ALTER TABLE flat ATTACH PARTITION backup DEFAULT",
+                "CREATE TABLE tree (LIKE cards) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF tree DEFAULT",
+                "INSERT INTO tree TABLE cards; ALTER TABLE deep ATTACH PARTITION tree DEFAULT",
+                // Rows that a partition gets later are its parent's own.
+                "CREATE TABLE board (LIKE boards); ALTER TABLE boards ATTACH PARTITION board DEFAULT",
+                "INSERT INTO boards VALUES (3, 13); ALTER TABLE boards ALTER id SET NOT NULL");
+        assertThat(rig.contents()).isEqualTo(Map.of("cards", ID, "flat", ID, "deep", ID, "boards", List.of("3|13")));
+    }
+
+    @Test
     void aColumnStaysOutWhenItsTableBecomesAPartition() {
         rig.sql(
                 "CREATE TABLE everyone (id int PRIMARY KEY, pin int) PARTITION BY LIST (id)",

@@ -51,6 +51,9 @@ SET
   pg_temp AS $$
 DECLARE
   alter_table text := 'alter table (?:if exists )?(?:only (?:[(][[:space:]]*)?)?';
+  -- A pattern cannot count, so it follows comments within comments only so deep.
+  comment_text text := '[^*/]|[*](?!/)|/(?![*])';
+  comment text := repeat('/[*](?:' || comment_text || '|', 8) || comment_text || repeat(')*[*]/', 8) || E'|--[^\n]*';
   own oid;
 BEGIN
   IF @mirror@.is_own_ddl() THEN
@@ -65,8 +68,9 @@ BEGIN
     IF starts_with(path_setting, '"$user"') THEN
       path := coalesce(nullif(current_setting('role'), 'none'), session_user)::name || path;
     END IF;
-    -- What looks like a comment may be inside a string, so the text is searched both without those and with them.
-    statement := regexp_replace(statement, E'/[*](?:[^*]|[*]+[^*/])*[*]+/|--[^\n]*', ' ', 'g') || ';' || statement;
+    -- Comments and strings may hold a semicolon. What looks like one may be neither, so the text is also searched with them.
+    statement := concat_ws(';', regexp_replace(statement, comment, ' ', 'g'),
+      regexp_replace(statement, comment || $re$|'[^']*'$re$, ' ', 'g'), statement);
     -- The second line of a stack quotes the statement that is running.
     own := (SELECT t FROM @mirror@.tables_between(statement, E'^[^\n]*\n[^"\n]*"[[:space:]]*' || alter_table, '', path) t WHERE nested);
     -- PostgreSQL refuses these two on a published table.

@@ -60,6 +60,18 @@ BEGIN RETURN (
       WHERE @mirror@.settings() #> ARRAY['excluded_columns', pattern, 'earlier_tables'] @> to_jsonb(part::bigint))));
 END $$;
 
+-- The columns that a partition's root must withhold for its sake. Those that may only be copies count if it has just
+-- come with rows, or else every new partition would take a column from its root.
+CREATE OR REPLACE FUNCTION @mirror@.brought_along (part oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF (@mirror@.note(part)).was_root THEN
+    IF EXISTS (SELECT FROM unnest(@mirror@.parts(part)) leaf WHERE pg_relation_size(leaf) > 0) THEN
+      RETURN ARRAY(SELECT (hidden).name FROM @mirror@.hidden_columns(part) WHERE NOT allowed);
+    END IF;
+  END IF;
+  RETURN @mirror@.ever_named(part);
+END $$;
+
 -- The patterns of source.exclude_tables that have ever named a table, or one that it was a partition of. Null if none has.
 CREATE OR REPLACE FUNCTION @mirror@.excluded_by (relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE

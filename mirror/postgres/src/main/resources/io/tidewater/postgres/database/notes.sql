@@ -24,6 +24,10 @@ DO $$ BEGIN
       -- The columns of the former index, by which it is found once it is renamed.
       ADD ATTRIBUTE former_key smallint[];
   END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.table_note'::regclass AND attname = 'was_root') THEN
+    -- Set if it has hidden columns and was no partition when this was written.
+    ALTER TYPE @mirror@.table_note ADD ATTRIBUTE was_root boolean;
+  END IF;
 END $$;
 
 -- One note from several in JSON, of which the earlier count for more. What is no note is passed over.
@@ -42,6 +46,7 @@ BEGIN
       CONTINUE;
     END;
     merged.last_column := coalesce(merged.last_column, one.last_column);
+    merged.was_root := CASE WHEN merged.was_root OR one.was_root THEN true END;
     IF one.hidden IS NOT NULL THEN
       merged.hidden := (SELECT array_agg(DISTINCT (number, name, patterns)::@mirror@.hidden_column) FROM (
         SELECT * FROM unnest(merged.hidden) UNION ALL

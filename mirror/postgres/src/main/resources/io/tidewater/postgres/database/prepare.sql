@@ -91,9 +91,10 @@ BEGIN
       -- A table that has become a partition brings the values of its excluded columns along.
       note.hidden := note.hidden || (SELECT array_agg(DISTINCT (attnum, attname, (hidden).patterns)::@mirror@.hidden_column)
         FROM unnest(parts[2:]) other, @mirror@.hidden_columns(other) JOIN pg_attribute ON attrelid = root AND attname = (hidden).name
-        WHERE attnum NOT IN (SELECT number FROM unnest(note.hidden)) AND attname = ANY (@mirror@.ever_named(other)));
+        WHERE attnum NOT IN (SELECT number FROM unnest(note.hidden)) AND attname = ANY (@mirror@.brought_along(other)));
     END IF;
     note.named := CASE WHEN note.hidden IS NOT NULL THEN @mirror@.ever_named(part.oid) END;
+    note.was_root := CASE WHEN note.hidden IS NOT NULL AND part.oid = root THEN true END;
     note.last_column := CASE WHEN @mirror@.settings() -> 'excluded_columns' <> '{}' AND (wanted OR cardinality(note.hidden) > 0)
       THEN part.relnatts END;
     -- What is remembered needs no trigger.
