@@ -5,18 +5,19 @@
 **How it showed.**
 - With `a,b` in the URL, `a` came back after a failover. At its next resume capture copied everything from `a`, and commits that `b` kept and the mirror had served vanished.
 - With an address that moved to `b` while `a` still ran, capture stayed on `a`. Its own ticks there passed for freshness.
+- A table's copy could go to `a` while the stream was on `b`, and a standby that was promoted went on decoding stretches for the mirror. Tests showed both.
 
 **Cause.** The driver chose the server anew for each connection, as the first host that takes writes. Any other history passed for a restore, and nothing asked where the address led once the stream was open.
 
 **Fix.**
 - `Primaries` asks all hosts at each resume, and takes the one primary that the mirror has not left. With none or several, capture stops and says why. `verify`, `install` and `uninstall` choose through it too.
 - `Lineage`, in the bookmark, has the last commit published from each timeline that was left. A server on such a timeline is a former primary if its log reaches that commit and its slot has not passed it. A backup lacks the slot or the commit.
-- `Database.on` ties connections to that server's timeline and start time.
+- `Database.on` ties the connections of the stream, copies, lanes, the audit and `verify` to that server's timeline and start time. `Lanes` checks a standby's timeline for each stretch.
 - `PrimaryWatch` opens a new connection to each host every second, and asks for a resume if another server may be the primary.
 
 **Not taken.** "The higher timeline wins" would follow a standby that was promoted for a trial, and refuse a restore.
 
-**Tests.** Four cases in `HistoryTest`. The one that restores to a lower timeline guards against a false alarm.
+**Tests.** `LanesTest`, and four cases in `HistoryTest`. The one that restores to a lower timeline guards against a false alarm.
 
 **Costs.**
 - One short connection a second to each host, and one more statement on each connection.

@@ -117,7 +117,7 @@ final class Follower implements AutoCloseable {
         this.catalog = new Catalog(start.catalog(), mirrorWriter);
         this.housekeeper = new Housekeeper(database, start.catalog().database(), this::leaveSlot);
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
-        this.copier = new Copier(context, catalog, mirrorWriter, housekeeper);
+        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper);
         this.readers = readers;
         this.upkeep = new Upkeep(catalog, new StoredRows(mirrorWriter, this::atLastCommit));
         this.auditor = new Auditor(context.config(), database, catalog, housekeeper, new Published());

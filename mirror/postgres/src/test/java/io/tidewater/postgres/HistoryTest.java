@@ -229,7 +229,7 @@ class HistoryTest {
         rig.stopCapture();
         rig.startCapture();
         rig.awaitProblem("The former primary at 127.0.0.1:" + primary.port());
-        rig.sql("UPDATE t SET v = 'later' WHERE id < 5");
+        rig.sql("ALTER TABLE t ALTER id TYPE bigint USING id + 1");
         List<String> kept = contents(rig.assertMirrored());
         rig.assertDigestsMatch();
         assertThatThrownBy(() -> Primaries.sole(rig.config())).hasMessageContaining("each take writes");

@@ -33,8 +33,12 @@ final class Workshop implements AutoCloseable {
     private final Path folder;
     private final AtomicLong files = new AtomicLong();
 
-    Workshop(NodeContext context, MirrorWriter mirrorWriter, Copier.Requests requests, LongAdder copiedRows) {
-        Database database = Database.of(context.config());
+    Workshop(
+            NodeContext context,
+            Database database,
+            MirrorWriter mirrorWriter,
+            Copier.Requests requests,
+            LongAdder copiedRows) {
         long rate = context.get(Settings.SOURCE_COPY_RATE);
         this.copiedRows = copiedRows;
         this.mirrorWriter = mirrorWriter;

@@ -2,9 +2,9 @@ package io.tidewater.postgres.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.CopyStream;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.Tasks;
@@ -44,6 +44,7 @@ final class Lanes implements AutoCloseable {
     private final boolean binary;
     private final int count;
     private final boolean isStandby;
+    private final @Nullable String primaryHistory;
     private final BlockingQueue<TemporarySlot> idle = new LinkedBlockingQueue<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("postgres-catch-up-", 0).factory());
@@ -61,13 +62,12 @@ final class Lanes implements AutoCloseable {
         this.links = new Links(server);
         this.binary = binary;
         this.count = count;
+        this.primaryHistory = primaryHistory;
         this.isStandby = primaryHistory != null;
         this.patience = isStandby ? STANDBY_SILENCE : Duration.ZERO;
         try {
             Link replication = connectForReplication();
-            if (primaryHistory != null && !primaryHistory.equals(historyOf(replication))) {
-                throw new UserError("It does not have the primary's history.");
-            }
+            requireHistory(replication);
             this.finder = primaryHistory == null
                     ? TemporarySlot.copyOf(replication, replication.named("@mirror@"))
                     : TemporarySlot.create(replication);
@@ -99,6 +99,12 @@ final class Lanes implements AutoCloseable {
         return replication.one("IDENTIFY_SYSTEM", row -> row.getString("systemid") + "/" + row.getString("timeline"));
     }
 
+    private void requireHistory(Link replication) {
+        if (primaryHistory != null && !primaryHistory.equals(historyOf(replication))) {
+            throw new DatabaseException(new SQLException("The standby does not have the primary's history."));
+        }
+    }
+
     /** No stretch can begin before this place. */
     long start() {
         return start;
@@ -127,6 +133,7 @@ final class Lanes implements AutoCloseable {
     Future<Decoded> decode(TemporarySlot lane, long from, long to) {
         Future<Long> placed = finding.submit(() -> {
             skipTo(from);
+            requireHistory(finder.link()); // A promotion ends no connection, and the stretch may reach past it.
             return lane.moveTo(finder);
         });
         finding.execute(() -> {

@@ -1,0 +1,50 @@
+package io.tidewater.postgres.stream;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.Tasks;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LanesTest {
+    @Test
+    void aStandbyThatIsPromotedDecodesNoMore() throws Exception {
+        try (TestPostgres primary = TestPostgres.start(18, "hot_standby_feedback = on");
+                TestPostgres standby = primary.baseBackup("--write-recovery-conf");
+                Link replication = database(primary).connectForReplication(Map.of())) {
+            standby.start();
+            String history = Lanes.historyOf(replication);
+            CompletableFuture<Lanes> opening = CompletableFuture.supplyAsync(
+                    () -> Lanes.onStandby(database(standby), 1, true, history), Environment.SYSTEM.io());
+            Eventually.until("the standby has a point to decode from", () -> {
+                replication.run("SELECT pg_log_standby_snapshot(); SELECT pg_logical_emit_message(true, 'test', '')");
+                return opening.isDone();
+            });
+            try (Lanes lanes = opening.join();
+                    Link promoted = database(standby).connect()) {
+                standby.promote();
+                promoted.run("SELECT pg_logical_emit_message(true, 'test', 'another history')");
+                TemporarySlot lane = lanes.awaitIdle();
+
+                assertThatThrownBy(() -> Tasks.await(lanes.decode(lane, lanes.start(), lanes.endOfLog(lane))))
+                        .isInstanceOf(DatabaseException.class)
+                        .hasMessageContaining("does not have the primary's history");
+            }
+        }
+    }
+
+    private static Database database(TestPostgres server) {
+        return Database.of(ClusterConfig.generate(List.of(), Map.of("source.url", server.url("postgres"))));
+    }
+}
