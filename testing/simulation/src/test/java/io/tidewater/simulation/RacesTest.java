@@ -297,14 +297,44 @@ class RacesTest {
     }
 
     @Test
-    void aJobWhoseNodeDiesIsDoneByAnother() {
+    void twoNodesMayReportOneJob() {
+        postAJob();
+        var raced = new AtomicBoolean();
+        second.store.once(
+                Verb.CREATE,
+                "tables/",
+                () -> {
+                    keysEndingIn("claim").forEach(stage.ledger::delete);
+                    first.worker.step(Duty.RUN_JOBS);
+                    first.worker.step(Duty.RUN_JOBS);
+                    raced.set(!keysEndingIn("done").isEmpty());
+                },
+                Fault.NONE);
+
+        second.worker.step(Duty.RUN_JOBS);
+
+        assertThat(raced).isTrue();
+        stage.runUntil(() -> stage.table().files().size() < 4, capture, first);
+        stage.checkMirrorIsWhole();
+    }
+
+    private void postAJob() {
         first.duties.remove(Duty.RUN_JOBS);
         for (int round = 0; round < 4; round++) {
             stage.write(10 + round);
             stage.catchUp(capture, first);
         }
+        stage.runUntil(() -> !keysEndingIn("job").isEmpty(), first);
+    }
+
+    private List<String> keysEndingIn(String suffix) {
+        return stage.ledger.keys().stream().filter(key -> key.endsWith(suffix)).toList();
+    }
+
+    @Test
+    void aJobWhoseNodeDiesIsDoneByAnother() {
+        postAJob();
         second.store.follow((verb, key) -> verb == Verb.CREATE && !key.endsWith("claim") ? Fault.REFUSED : Fault.NONE);
-        stage.runUntil(() -> stage.ledger.keys().stream().anyMatch(key -> key.endsWith("job")), first);
         assertThatThrownBy(() -> second.worker.step(Duty.RUN_JOBS)).isInstanceOf(StoreException.class);
 
         first.duties.add(Duty.RUN_JOBS);

@@ -56,6 +56,7 @@ final class JobBoard {
         return bench.get(key(job, CLAIM)).map(bytes -> new String(bytes, UTF_8));
     }
 
+    /** If two nodes ran the job, the first report stays. */
     void report(ObjectNames.Owner job, Report report) {
         ByteOutput out = new ByteOutput();
         out.writeList(report.files(), file -> {
@@ -63,7 +64,7 @@ final class JobBoard {
             file.writeWithoutObject(out);
         });
         out.writeString(report.failure());
-        bench.create(key(job, DONE), out.toChecksummedBytes());
+        bench.offer(key(job, DONE), out.toChecksummedBytes());
     }
 
     Optional<Report> reportOf(ObjectNames.Owner job) {
