@@ -132,6 +132,7 @@ class CasesIT {
                 value,
                 url);
         psql.environment().remove("PGTZ");
+        psql.environment().put("PGCLIENTENCODING", "UTF8");
         return TestCluster.execute(psql);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.dialect;
 
 import io.tidewater.dialect.collation.Collations;
+import io.tidewater.dialect.value.SourceEncoding;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ public interface Catalog {
     /** The major version of PostgreSQL whose answers are wanted. */
     default int sourceVersion() {
         return 15;
+    }
+
+    default SourceEncoding sourceEncoding() {
+        return SourceEncoding.named("UTF8");
     }
 
     default Collations collations() {

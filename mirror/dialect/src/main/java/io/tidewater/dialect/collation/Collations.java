@@ -30,7 +30,12 @@ public final class Collations {
     }
 
     public Collation get(long id) {
-        return used.computeIfAbsent(id, _ -> described(id).map(Collation::of).orElseGet(() -> unpublished(id)));
+        return used.computeIfAbsent(
+                id,
+                _ -> described(id)
+                        .or(() -> id == POSIX ? described(C) : Optional.empty())
+                        .map(Collation::of)
+                        .orElseGet(() -> unpublished(id)));
     }
 
     public Optional<SourceCollation> described(long id) {

@@ -69,7 +69,12 @@ public final class Casts {
         } else if (value instanceof Expr.Parameter parameter) {
             return functions.parameters().use(functions, parameter.index(), to);
         }
-        return value.constant() instanceof String text ? TextForms.literal(functions, text, to) : Expr.nothing(to);
+        if (!(value.constant() instanceof String text)) {
+            return Expr.nothing(to);
+        }
+        return EncodingRules.affects(functions.catalog().sourceEncoding(), text, to)
+                ? Derivation.of(to).mark(TextForms.read(functions, Expr.text(text), to))
+                : TextForms.literal(functions, text, to);
     }
 
     private static Expr convert(Functions functions, Expr value, SqlType to) {

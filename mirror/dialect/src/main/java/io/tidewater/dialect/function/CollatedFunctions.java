@@ -129,7 +129,8 @@ public final class CollatedFunctions {
                 || !collation.casesAsciiPlainly()) {
             return general;
         }
-        Expr isAscii = Comparison.EQUAL.apply(functions.call("octet_length", text), functions.call("length", text));
+        Expr isAscii =
+                Comparison.EQUAL.apply(functions.call("#utf8_length", text), functions.call("#code_points", text));
         return Core.when(isAscii, functions.call("#engine_lower", text), general);
     }
 

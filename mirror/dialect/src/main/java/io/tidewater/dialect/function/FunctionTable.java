@@ -21,6 +21,7 @@ public final class FunctionTable {
         ArithmeticFunctions.define(ALL);
         NumericFunctions.define(ALL);
         TextFunctions.define(ALL);
+        EncodingRules.define(ALL);
         CollatedFunctions.define(ALL);
         PatternFunctions.define(ALL);
         TimeOperators.define(ALL);

@@ -66,7 +66,10 @@ public final class Functions {
                         case Formal.Wildcard _ -> Casts.known(this, argument);
                     });
         }
-        return new Resolved(this, overload, CollatedFunctions.arguments(this, name, cast));
+        return new Resolved(
+                this,
+                EncodingRules.fit(catalog.sourceEncoding(), name, overload),
+                CollatedFunctions.arguments(this, name, cast));
     }
 
     public Expr inline(String sql, List<Expr> arguments) {

@@ -31,10 +31,10 @@ final class TextFunctions {
         joining(table);
         slicing(table);
         bytes(table);
-        table.scalar("length char_length character_length(text) int4")
+        table.scalar("length char_length character_length #code_points(text) int4")
                 .fast("CAST(length($0) AS INTEGER)")
                 .java((String s) -> Texts.length(s));
-        table.scalar("octet_length(T) int4").over("text bpchar").sql("CAST(strlen($0) AS INTEGER)");
+        table.scalar("octet_length #utf8_length(T) int4").over("text bpchar").sql("CAST(strlen($0) AS INTEGER)");
         table.scalar("bit_length(T)").over("text bytea").as("octet_length($1) * 8");
         table.scalar("reverse(text) text")
                 .java((String s) -> new StringBuilder(s).reverse().toString());

@@ -8,12 +8,11 @@ import io.tidewater.dialect.collation.Examination;
 import io.tidewater.dialect.collation.Recipe;
 import io.tidewater.dialect.collation.Repertoire;
 import io.tidewater.dialect.collation.SourceCollation;
+import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.table.schema.Attributes;
-import java.nio.charset.Charset;
 import java.nio.charset.CharsetEncoder;
-import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.EnumMap;
@@ -159,11 +158,9 @@ final class CollationExaminer {
                 probes.toArray(String[]::new));
     }
 
-    /** Java knows the encodings of one byte by nearly the same names. Of the others, only ASCII is examined. */
+    /** Of an encoding that is not known, only ASCII is examined. */
     private static Repertoire heldBy(String encoding, Repertoire wanted) {
-        String name = encoding.replaceFirst("^WIN(?=12)", "windows-");
-        boolean known = name.matches("windows-\\d+|LATIN[1-59]");
-        CharsetEncoder encoder = (known ? Charset.forName(name) : StandardCharsets.US_ASCII).newEncoder();
+        CharsetEncoder encoder = SourceEncoding.named(encoding).charset().newEncoder();
         return wanted.filter(c -> Character.isBmpCodePoint(c) && encoder.canEncode((char) c));
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.Convention;
@@ -89,6 +90,11 @@ public final class RelationNamespace {
         @Override
         public int sourceVersion() {
             return namespace.server().version();
+        }
+
+        @Override
+        public SourceEncoding sourceEncoding() {
+            return SourceEncoding.named(namespace.server().encoding());
         }
 
         @Override

@@ -1,12 +1,12 @@
 package io.tidewater.table.schema;
 
 /**
- * What a PostgreSQL source says of itself and of the database's locale.
+ * What a PostgreSQL source says of itself and of the database's locale and encoding.
  *
  * @param version its major one
  * @param provider as {@code pg_database} has it, like the locales; those that it lacks are empty
  */
-public record SourceServer(int version, String provider, String collate, String ctype, String locale) {
+public record SourceServer(int version, String provider, String collate, String ctype, String locale, String encoding) {
     /** Within that of the {@link SessionDefaults}. */
     public static final String TOPIC = "server";
 
@@ -18,6 +18,7 @@ public record SourceServer(int version, String provider, String collate, String 
                 topic.get("provider").orElse("c"),
                 topic.get("collate").orElse("C"),
                 topic.get("ctype").orElse("C.UTF-8"),
-                topic.get("locale").orElse(""));
+                topic.get("locale").orElse(""),
+                topic.get("encoding").orElse("UTF8"));
     }
 }
