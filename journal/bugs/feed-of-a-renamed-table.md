@@ -1,10 +1,16 @@
 # A table that is renamed to another's name brings its feed along, unmarked
 
-**Found by** a tester (a model) who read the fix of [W8](w8-feed-restarts-silently.md). It is open.
+**Found by** a tester (a model) who read the fix of [W8](w8-feed-restarts-silently.md).
 
-**How it shows.** After `DROP TABLE t; ALTER TABLE next RENAME TO t`, `"t$changes" WHERE _position > last` is empty. A reader that keeps a copy by that name keeps the old table's rows. Queries of the table are right, and so is its feed from the start.
+**How it showed.** After `DROP TABLE t; ALTER TABLE next RENAME TO t`, `"t$changes" WHERE _position > last` is empty. A reader that keeps a copy by that name keeps the old table's rows. Queries of the table are right, and so is its feed from the start.
 
-**Why it is open.** The feed would need a `truncate` and an insert for each row. Reading those from the mirror makes [all tables wait](u2-all-tables-wait.md), and a new copy makes the table unreadable, as it would every table of a swapped schema.
-Either breaks what 0.3.0 promised of a rename: that it appears with the rows of its transaction. Neither was built.
+**Cause.** A feed belongs to its table, and only a new table's began with a `truncate`.
 
-**Test.** `FeedTest.soDoesThatOfATableWhichIsRenamedToAnothersName`, a known bug.
+**Fix.** A table that takes a used name is truncated and has its rows inserted again, in that commit, from the mirror. Where the mirror lacks them, or they are over 10M, it is copied again.
+
+**Test.** `FeedTest.soDoesThatOfATableWhichIsRenamedToAnothersName` was a known bug first. It now has tables with and without a key, an empty one, and writes before and after the rename.
+
+**Costs.** All tables wait while up to 10M rows are read. A larger table, or one that is filled and swapped in by one transaction, gives `55000` until its copy ends; in 0.3.0 it stayed readable.
+That holds for a table that takes its own name back too. A large transaction's rows wait on capture's disk from any rename on. None of this was measured.
+
+**Not chosen.** Only raising `oldest_position` would have left readers wrong who do not look at it.

@@ -12,4 +12,4 @@
 
 **Cost.** A large transaction that creates a table under a used name waits on capture's disk until its commit, since the truncation must come before its rows. Names that were given up before 0.4.0 are unknown.
 
-**Tried to break it.** On a cluster, a table was dropped and another renamed to its name. The feed by that name said nothing, [which is open](feed-of-a-renamed-table.md). The outside check holds.
+**Tried to break it.** On a cluster, a table was dropped and another renamed to its name. The feed by that name said nothing, [which has its own fix](feed-of-a-renamed-table.md). The outside check holds.

@@ -7,7 +7,6 @@ import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -57,21 +56,29 @@ class FeedTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "A table that is renamed to another's name brings its feed along, unmarked",
-            failsWith = "the feed by that name")
     void soDoesThatOfATableWhichIsRenamedToAnothersName() {
         rig.sql("""
                 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
-                CREATE TABLE next (id int PRIMARY KEY); INSERT INTO next VALUES (2)""");
+                CREATE TABLE keyed (id int PRIMARY KEY); INSERT INTO keyed VALUES (2);
+                CREATE TABLE keyless (id int); INSERT INTO keyless VALUES (3), (3), (4);
+                CREATE TABLE busy (LIKE keyed INCLUDING ALL); CREATE TABLE large (LIKE keyed INCLUDING ALL);
+                INSERT INTO large VALUES (0); CREATE TABLE empty (id int)""");
         rig.start();
-        long before = rig.settled().position().value();
-        rig.sql("DROP TABLE t; ALTER TABLE next RENAME TO t");
+        rig.sql("DELETE FROM keyless WHERE id = 4");
 
-        Snapshot mirror = rig.assertMirrored();
-        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), before))
-                .as("the feed by that name")
-                .containsExactly("truncate", "insert");
+        assertTakesOver("keyed", 1, "");
+        assertTakesOver("keyless", 3, "INSERT INTO t VALUES (5)");
+        rig.sql("DELETE FROM t WHERE id = 3");
+        // Large enough to be read while it is open.
+        assertTakesOver("large", 5001, "INSERT INTO t SELECT generate_series(1, 5000)");
+        assertTakesOver("empty", 0, "");
+        assertRestarts(2, "INSERT INTO busy VALUES (6), (7); DROP TABLE t; ALTER TABLE busy RENAME TO t");
+    }
+
+    private void assertTakesOver(String table, int rows, String afterwards) {
+        int id = MirrorRig.table(rig.assertMirrored(), table).id();
+        assertRestarts(rows, "DROP TABLE t; ALTER TABLE %s RENAME TO t; %s".formatted(table, afterwards));
+        assertThat(MirrorRig.table(rig.settled(), "t").id()).as("without a new copy").isEqualTo(id);
     }
 
     private void assertRestarts(int rows, String... transactions) {

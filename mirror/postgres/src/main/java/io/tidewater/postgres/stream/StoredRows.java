@@ -130,6 +130,19 @@ public final class StoredRows {
                 .isPresent();
     }
 
+    void truncate(MirroredTable table) {
+        mirrorWriter.truncate(table);
+    }
+
+    /** Truncates a table and inserts its rows again, unless they are many. */
+    boolean repeat(MirroredTable table) {
+        if (mirror().filter(it -> rows(it, table) <= MANY_ROWS).isEmpty()) {
+            return false;
+        }
+        truncate(table);
+        return insert(table, table);
+    }
+
     /** Gives one table all rows of another, whose columns have the same names. */
     boolean insert(MirroredTable from, MirroredTable into) {
         List<Column> wanted = into.schema().sourceColumns();

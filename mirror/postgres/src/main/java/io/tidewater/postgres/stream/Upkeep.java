@@ -183,6 +183,8 @@ public final class Upkeep {
         Set<Long> filled = new HashSet<>();
         attached.forEach(table -> filled.addAll(table.source().leaves()));
         Optional<MirroredTable> before = known(notice);
+        Optional<MirroredTable> usurper = before.filter(old -> now.filter(source -> !source.hasNameOf(old.source()) && catalog.isUsedName(source))
+                .isPresent());
         catalog.describe(new Notice.Described(
                 notice.oid(),
                 notice.table(),
@@ -196,6 +198,19 @@ public final class Upkeep {
                 .filter(table -> !catalog.isPending(table))
                 .filter(table -> !attached.stream().allMatch(from -> stored.insert(from, table)))
                 .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
+        usurper.flatMap(old -> known(notice).filter(table -> table.id() == old.id()))
+                .ifPresent(table -> restartFeed(table, notice));
+    }
+
+    /** Whoever reads the feed by the table's new name holds the rows of the table that had it before. */
+    private void restartFeed(MirroredTable table, Notice.Described notice) {
+        List<Long> leaves = table.source().leaves();
+        if (!catalog.isPending(table) && !table.isPartial() && notice.emptyLeaves().containsAll(leaves)) {
+            stored.truncate(table);
+        } else if (!isAsFound(table) || !stored.repeat(table)) {
+            catalog.copyAgain(table, "it has taken the name of another table");
+        }
+        writtenLeaves.addAll(leaves);
     }
 
     /** Mends the values that DDL has changed in a table that is otherwise kept. */
@@ -266,21 +281,20 @@ public final class Upkeep {
                 .map(catalog::ownerOf)
                 .filter(Objects::nonNull)
                 .distinct()
-                .filter(table -> table.source().oid() != notice.oid() && !catalog.isPending(table))
-                .filter(table -> asFound.getOrDefault(table.id(), table)
-                        .source()
-                        .leaves()
-                        .equals(table.source().leaves()))
-                .filter(table -> !table.isPartial()
-                        && asFound.getOrDefault(table.id(), table)
-                                .source()
-                                .spellings()
-                                .equals(table.source().spellings()))
-                .filter(table -> table.source().leaves().stream()
-                        .allMatch(leaf -> leaves.contains(leaf)
-                                && !writtenLeaves.contains(leaf)
-                                && !emptiedLeaves.contains(leaf)))
+                .filter(table -> table.source().oid() != notice.oid()
+                        && leaves.containsAll(table.source().leaves())
+                        && isAsFound(table))
                 .toList();
+    }
+
+    /** Whether the mirror had all its rows before this transaction, which has left them alone. */
+    private boolean isAsFound(MirroredTable table) {
+        SourceTable found = asFound.getOrDefault(table.id(), table).source();
+        return !catalog.isPending(table)
+                && !table.isPartial()
+                && found.leaves().equals(table.source().leaves())
+                && found.spellings().equals(table.source().spellings())
+                && found.leaves().stream().noneMatch(leaf -> writtenLeaves.contains(leaf) || emptiedLeaves.contains(leaf));
     }
 
     private Optional<MirroredTable> known(Notice.Described notice) {

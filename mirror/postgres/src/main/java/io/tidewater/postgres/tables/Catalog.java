@@ -153,7 +153,9 @@ public final class Catalog {
     /** What {@link #describe} is likely to make of a table once the notice commits, unless it will need a copy. */
     public Optional<MirroredTable> foresee(@Nullable MirroredTable known, Notice.Described notice) {
         return notice.table().flatMap(now -> {
-            if (known != null && !known.labels().affected(known.source(), now).isEmpty()) {
+            if (known != null
+                    && (!now.hasNameOf(known.source())
+                            || !known.labels().affected(known.source(), now).isEmpty())) {
                 return Optional.empty();
             }
             Optional<MirroredTable> altered = Optional.ofNullable(known).flatMap(it -> it.altered(now, notice));
@@ -161,14 +163,18 @@ public final class Catalog {
                 return altered;
             }
             // Its feed must begin with a truncation, which would come after the rows that went ahead.
-            if (known != null
-                    || formerNames.mayInclude(now)
-                    || byOid.values().stream().anyMatch(it -> it.source().hasNameOf(now))) {
+            if (known != null || isUsedName(now)) {
                 return Optional.empty();
             }
             int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
             return Optional.of(MirroredTable.create(id, now, true, Set.of()).succeeding(firstIdOf(now, null)));
         });
+    }
+
+    /** Whether a mirrored table has or has had this one's name, so that somebody may be reading a feed by it. */
+    public boolean isUsedName(SourceTable table) {
+        return formerNames.mayInclude(table)
+                || byOid.values().stream().anyMatch(it -> it.source().hasNameOf(table));
     }
 
     public void forgetReservations() {

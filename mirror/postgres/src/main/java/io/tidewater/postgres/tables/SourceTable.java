@@ -81,7 +81,7 @@ public record SourceTable(
                         .isEmpty();
     }
 
-    boolean hasNameOf(SourceTable other) {
+    public boolean hasNameOf(SourceTable other) {
         return namespace.equals(other.namespace) && name.equals(other.name);
     }
 
