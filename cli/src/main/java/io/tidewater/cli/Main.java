@@ -23,6 +23,7 @@ import io.tidewater.cli.command.UpCommand;
 import io.tidewater.cli.command.UserCommand;
 import io.tidewater.cli.command.VerifyCommand;
 import io.tidewater.cli.command.VersionCommand;
+import io.tidewater.log.DamagedLogException;
 import io.tidewater.objects.StoreException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -80,6 +81,7 @@ public final class Main {
                 .setExecutionExceptionHandler((error, _, _) -> {
                     if (!(error instanceof UserError
                             || error instanceof StoreException
+                            || error instanceof DamagedLogException
                             || error instanceof SQLException)) {
                         throw error;
                     }

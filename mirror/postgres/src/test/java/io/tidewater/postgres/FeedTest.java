@@ -78,7 +78,9 @@ class FeedTest extends OnEachVersion {
     private void assertTakesOver(String table, int rows, String afterwards) {
         int id = MirrorRig.table(rig.assertMirrored(), table).id();
         assertRestarts(rows, "DROP TABLE t; ALTER TABLE %s RENAME TO t; %s".formatted(table, afterwards));
-        assertThat(MirrorRig.table(rig.settled(), "t").id()).as("without a new copy").isEqualTo(id);
+        assertThat(MirrorRig.table(rig.settled(), "t").id())
+                .as("without a new copy")
+                .isEqualTo(id);
     }
 
     private void assertRestarts(int rows, String... transactions) {

@@ -183,8 +183,9 @@ public final class Upkeep {
         Set<Long> filled = new HashSet<>();
         attached.forEach(table -> filled.addAll(table.source().leaves()));
         Optional<MirroredTable> before = known(notice);
-        Optional<MirroredTable> usurper = before.filter(old -> now.filter(source -> !source.hasNameOf(old.source()) && catalog.isUsedName(source))
-                .isPresent());
+        Optional<MirroredTable> usurper =
+                before.filter(old -> now.filter(source -> !source.hasNameOf(old.source()) && catalog.isUsedName(source))
+                        .isPresent());
         catalog.describe(new Notice.Described(
                 notice.oid(),
                 notice.table(),
@@ -205,7 +206,9 @@ public final class Upkeep {
     /** Whoever reads the feed by the table's new name holds the rows of the table that had it before. */
     private void restartFeed(MirroredTable table, Notice.Described notice) {
         List<Long> leaves = table.source().leaves();
-        if (!catalog.isPending(table) && !table.isPartial() && notice.emptyLeaves().containsAll(leaves)) {
+        if (!catalog.isPending(table)
+                && !table.isPartial()
+                && notice.emptyLeaves().containsAll(leaves)) {
             stored.truncate(table);
         } else if (!isAsFound(table) || !stored.repeat(table)) {
             catalog.copyAgain(table, "it has taken the name of another table");
@@ -294,7 +297,8 @@ public final class Upkeep {
                 && !table.isPartial()
                 && found.leaves().equals(table.source().leaves())
                 && found.spellings().equals(table.source().spellings())
-                && found.leaves().stream().noneMatch(leaf -> writtenLeaves.contains(leaf) || emptiedLeaves.contains(leaf));
+                && found.leaves().stream()
+                        .noneMatch(leaf -> writtenLeaves.contains(leaf) || emptiedLeaves.contains(leaf));
     }
 
     private Optional<MirroredTable> known(Notice.Described notice) {
