@@ -60,7 +60,11 @@ final class CommonTables {
         } else if (!table.isRecursive()) {
             return "(" + plans.query(table.plan()) + ")";
         }
-        table.plan().walk(CommonTables::refuseNesting);
+        // The recursion is among the tables that it reads, and the others that read an outer row are written within it.
+        table.plan().commonTables().stream()
+                .map(CommonTable::plan)
+                .filter(plan -> !isIndependent(plan))
+                .forEach(plan -> plan.walk(CommonTables::refuseNesting));
         copied.add(table);
         return "(WITH RECURSIVE " + definition(table) + " SELECT * FROM " + name(table) + ")";
     }

@@ -143,3 +143,5 @@ SELECT * FROM json_to_record('{"a": 1}') AS (a int), jsonb_to_recordset('[{"b": 
 SELECT count(*) FROM current_date d, localtimestamp
 SELECT OPERATOR(pg_catalog.-) 3 + 1, pg_catalog.int4 '1', numeric(3, 1) '1.25', "varchar"(2) 'abc', national character 'a ', national char varying(2) 'abc'
 SELECT pg_catalog.extract('year', date '2024-01-01'), pg_catalog.position('ab', 'b'), "position"('ab', 'b')
+SELECT id, (WITH RECURSIVE w AS (SELECT y.b AS n, x.a FROM pairs y), r(i, n) AS (SELECT 0, 0 UNION ALL SELECT i + 1, w.n FROM r JOIN w ON w.a > i WHERE i < 2) SELECT sum(n) FROM r) FROM pairs x
+SELECT id, (WITH RECURSIVE w AS (SELECT (SELECT count(*)::int FROM pairs q WHERE q.b <> y.a) AS n FROM pairs y), r(i, n) AS (SELECT 0, x.a UNION ALL SELECT i + 1, w.n FROM r JOIN w ON w.n > i WHERE i < 2) SELECT sum(n) FROM r) FROM pairs x
