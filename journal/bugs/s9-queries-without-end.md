@@ -12,6 +12,6 @@
 
 **Failed tries.** A materialized table nested in place did not stop the doubling. Parting steps within correlated subqueries gave `XX000` for 3 of 50,000 generated queries.
 
-**What remains.** An endless recursion that is joined before its `LIMIT` does not stop by itself.
+**What remains.** Some endless recursions that are joined before their `LIMIT` [do not stop by themselves](endless-recursion-behind-a-join.md).
 
-**Tried to break it.** About 25 joins and subqueries on two tables of 300,000 rows, with one-sided tests, `OR`, subqueries and rows in `ON`, 13 small outer joins, and 40 nested views that group. All agreed, and `sql-hangs` holds. A row `NOT IN` a subquery [tested every pair](row-not-in-tests-every-pair.md), and is mended. An endless recursion under `LIMIT` ran to its time-out beside a join, `NOT EXISTS` or a correlated subquery, where PostgreSQL answers. No fix was tried. `SessionStepsTest.aLimitStopsAnEndlessRecursionThatMeetsASubquery` marks it as a known bug.
+**Tried to break it.** About 25 joins and subqueries on two tables of 300,000 rows, with one-sided tests, `OR`, subqueries and rows in `ON`, 13 small outer joins, and 40 nested views that group. All agreed, and `sql-hangs` holds. A row `NOT IN` a subquery [tested every pair](row-not-in-tests-every-pair.md), and is mended. An endless recursion under `LIMIT` ran to its time-out beside a join, `NOT EXISTS` or a correlated subquery, where PostgreSQL answers. That is [mended in part](endless-recursion-behind-a-join.md).

@@ -3,6 +3,7 @@ package io.tidewater.dialect.render;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import java.util.ArrayDeque;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes common tables. The engine loses columns when it flattens a subquery that defines one, so they all stand at the
@@ -40,6 +43,9 @@ final class CommonTables {
     /** The definitions of deep steps, each after those that it reads. */
     private final List<String> parted = new ArrayList<>();
 
+    /** The recursion within whose rounds a query is being written. */
+    private @Nullable CommonTable inRounds;
+
     private int copies;
     private int depth;
     private int partings;
@@ -50,7 +56,9 @@ final class CommonTables {
 
     /** The table as an item of a FROM clause. */
     String item(CommonTable table) {
-        if (recurring.contains(table) || isIndependent(table.plan())) {
+        if (table.equals(inRounds)) {
+            return "(SELECT * FROM " + name(table) + " WHERE answer IS NULL)";
+        } else if (recurring.contains(table) || isIndependent(table.plan())) {
             depths.merge(table, depth, Math::max);
             return name(table);
         } else if (++copies > MAX_COPIES) {
@@ -80,9 +88,56 @@ final class CommonTables {
         depth = parts ? 1 : outer + 1;
         String query = writer.get();
         depth = outer;
-        if (!parts) {
-            return query;
+        return parts ? part(query) : query;
+    }
+
+    /** Writes a step. Within rounds it becomes a table of its own if it can, so that each round meets the same rows. */
+    String once(Plan step, boolean withinCorrelated, Supplier<String> writer) {
+        CommonTable recursion = inRounds;
+        if (recursion == null || withinCorrelated || !isIndependent(step)) {
+            return writer.get();
         }
+        inRounds = null;
+        String query = writer.get();
+        inRounds = recursion;
+        return part(query);
+    }
+
+    boolean canRunInRounds(Plan.Select query) {
+        return recurring.isEmpty() && !query.isCorrelated();
+    }
+
+    /**
+     * A recursion whose rounds also give the rows of a query that reads it. See {@link Rounds}. Those rows have an
+     * {@code answer}, which differs in each so that a UNION keeps them all.
+     *
+     * @param outputs the slots that the query is asked for
+     */
+    String rounds(CommonTable table, List<Slot> outputs, Supplier<String> query) {
+        var union = (Plan.Combination) table.plan();
+        union.slots().forEach(plans::use);
+        String first = plans.query(union.left());
+        copied.add(table);
+        recurring.add(table);
+        inRounds = table;
+        String answers = query.get();
+        String next = plans.query(union.right());
+        inRounds = null;
+        recurring.remove(table);
+        String ofRecursion = "SELECT NULL::UUID AS answer" + columns(union.slots(), true) + columns(outputs, false);
+        String ofQuery = "SELECT uuid()" + columns(union.slots(), false) + columns(outputs, true);
+        return "(WITH RECURSIVE %1$s AS ((%2$s FROM (%3$s)) UNION %4$s ((%2$s FROM (%5$s)) UNION ALL (%6$s FROM (%7$s)))) SELECT * FROM %1$s)"
+                .formatted(name(table), ofRecursion, first, union.all() ? "ALL" : "", next, ofQuery, answers);
+    }
+
+    private String columns(List<Slot> slots, boolean filled) {
+        return slots.stream()
+                .map(slot -> ", "
+                        + (filled ? "" : Carriers.cast("NULL", slot.type().engineName()) + " AS ") + plans.use(slot))
+                .collect(Collectors.joining());
+    }
+
+    private String part(String query) {
         String name = "p" + partings++;
         parted.add(name + " AS MATERIALIZED (" + query + ")");
         return "SELECT * FROM " + name;

@@ -277,7 +277,12 @@ final class ExpressionWriter {
     }
 
     private String subquery(Expr.Subquery subquery) {
-        String query = "(" + plans.subquery(subquery.query()) + ")";
+        String query = "("
+                + plans.subquery(
+                        subquery.form() == Expr.Subquery.Form.EXISTS
+                                ? Rounds.forExists(subquery.query())
+                                : subquery.query())
+                + ")";
         return switch (subquery.form()) {
             case SCALAR -> scalar(subquery, query);
             case EXISTS -> "EXISTS " + query;

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -21,6 +23,9 @@ import java.util.stream.IntStream;
  * leaves out the unused ones, and each scan learns which columns it must deliver.
  */
 public final class PlanWriter {
+    /** The most that the engine takes. */
+    private static final long MAX_LIMIT = (1L << 62) - 1;
+
     private final ExpressionWriter expressions = new ExpressionWriter(this);
     private final Map<Slot, String> used = new HashMap<>();
     private final CommonTables commonTables = new CommonTables(this);
@@ -81,7 +86,15 @@ public final class PlanWriter {
 
     String subquery(Plan.Select query) {
         return outerValues.within(
-                query, () -> commonTables.deeper(query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query)));
+                query,
+                () -> once(
+                        query,
+                        () -> commonTables.deeper(
+                                query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query))));
+    }
+
+    private String once(Plan step, Supplier<String> writer) {
+        return commonTables.once(step, outerValues.isWithinCorrelated(), writer);
     }
 
     static String clause(String keyword, String content) {
@@ -98,7 +111,7 @@ public final class PlanWriter {
                         scan, "tidewater_scan(" + scans.indexOf(scan) + ") AS s" + scans.indexOf(scan));
             }
             case Plan.Join join -> join(join);
-            default -> outerValues.withTexts(plan, "(" + query(plan) + ")");
+            default -> outerValues.withTexts(plan, "(" + once(plan, () -> query(plan)) + ")");
         };
     }
 
@@ -131,7 +144,11 @@ public final class PlanWriter {
 
     String query(Plan plan) {
         return switch (plan) {
-            case Plan.Select select -> select(Partitions.keptApart(select));
+            case Plan.Select select ->
+                Rounds.recursionOf(select)
+                        .filter(_ -> !outerValues.isWithinCorrelated() && commonTables.canRunInRounds(select))
+                        .map(recursion -> inRounds(select, recursion))
+                        .orElseGet(() -> select(Partitions.keptApart(select)));
             case Plan.Grouping grouping ->
                 commonTables.deeper(
                         grouping,
@@ -166,19 +183,40 @@ public final class PlanWriter {
                         .anyMatch(slot -> Lookalikes.isRebuilt(slot.type()) && used.containsKey(slot));
         String tail = (numbered ? " QUALIFY row_number() OVER (PARTITION BY " + distinct + order + ") = 1" : "")
                 + order
-                + (arrangement.limit().isNull() ? "" : " LIMIT " + expressions.write(arrangement.limit()))
-                + (arrangement.offset().isNull() ? "" : " OFFSET " + expressions.write(arrangement.offset()));
+                + cut(arrangement);
         String rows = rows(select.from(), select.where());
         return "SELECT "
                 + (distinct.isEmpty() || numbered ? "" : "DISTINCT ON (" + distinct + ") ")
                 + (outputs.isEmpty() ? "1" : outputs) + rows + tail;
     }
 
+    private String cut(Plan.Arrangement arrangement) {
+        return (arrangement.limit().isNull() ? "" : " LIMIT " + expressions.write(arrangement.limit()))
+                + (arrangement.offset().isNull() ? "" : " OFFSET " + expressions.write(arrangement.offset()));
+    }
+
+    private String inRounds(Plan.Select select, CommonTable recursion) {
+        Plan.Arrangement arrangement = select.arrangement();
+        List<Slot> outputs = select.slots().stream().filter(used::containsKey).toList();
+        String enough = " LIMIT least(CAST(%s AS HUGEINT) + coalesce(%s, 0), %d)::BIGINT"
+                .formatted(expressions.write(arrangement.limit()), expressions.write(arrangement.offset()), MAX_LIMIT);
+        String rounds = commonTables.rounds(
+                recursion,
+                outputs.stream().distinct().toList(),
+                () -> select(select.arranged(arrangement.uncut())) + enough);
+        return "SELECT " + (outputs.isEmpty() ? "1" : names(outputs)) + promptly("answer IS NOT NULL", rounds)
+                + cut(arrangement);
+    }
+
+    /** A filter keeps a few rows back until more come, so a LIMIT or EXISTS would not stop a recursion behind it. */
+    private static String promptly(String test, String item) {
+        return " FROM (SELECT *, unnest(CASE WHEN " + test + " THEN [true] END) FROM " + item + ")";
+    }
+
     private String rows(Plan from, List<Expr> where) {
         String test = expressions.conditions(leftToEngine.apply(from, where));
         if (!test.isEmpty() && commonTables.streamsRecursion(from)) {
-            // A filter keeps a few rows back until more come, so a LIMIT or EXISTS would not stop the recursion.
-            return " FROM (SELECT *, unnest(CASE WHEN " + test + " THEN [true] END) FROM " + item(from) + ")";
+            return promptly(test, item(from));
         }
         String condition = clause(" WHERE ", test);
         return from.equals(Plan.Values.ONE_ROW) ? condition : " FROM " + item(from) + condition;

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions go step by step as they do in PostgreSQL. */
@@ -106,13 +107,34 @@ class SessionStepsTest {
         assertThat(play(steps).getLast()).isEqualTo("0A000");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT i FROM r WHERE NOT EXISTS (SELECT FROM numbers WHERE n = i) LIMIT 1 | [4]
+            SELECT i FROM r WHERE i NOT IN (SELECT n FROM numbers) LIMIT 2 | [4, 5]
+            SELECT n FROM numbers JOIN r ON n = i LIMIT 2 OFFSET 1 | [2, 3]
+            SELECT coalesce(n, 0) FROM r LEFT JOIN numbers ON n = i AND 6 / i < 6 LIMIT 4 | [0, 2, 3, 0]
+            SELECT (SELECT sum(n) FROM numbers WHERE n <= i) FROM r LIMIT 4 | [1, 3, 6, 6]
+            SELECT n FROM r, LATERAL (SELECT n FROM numbers WHERE n > i ORDER BY n LIMIT 1) s LIMIT 2 | [2, 3]
+            SELECT EXISTS (SELECT FROM r JOIN numbers ON n + 5 = i) | [t]
+            , j AS (SELECT n FROM r JOIN numbers ON n = i) SELECT n FROM j WHERE n > 1 LIMIT 2 | [2, 3]
+            , u(k) AS (SELECT 1 UNION SELECT k + 1 FROM u) SELECT k / 9 FROM u JOIN numbers ON n = k LIMIT 3 | [0, 0, 0]
+            , c(k) AS (SELECT 1::int8 UNION ALL SELECT n % 3 + 1 FROM c JOIN numbers ON n = k) SELECT n FROM c JOIN numbers ON n = k LIMIT 5 | [1, 2, 3, 1, 2]
+            """)
+    void aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery(String query, String rows) throws SQLException {
+        assertThat(
+                        play("SET statement_timeout = '20s' | WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) "
+                                        + query)
+                                .getLast())
+                .isEqualTo(rows);
+    }
+
     @Test
     @KnownBug(
-            value = "A LIMIT does not stop an endless recursion whose rows meet a join or subquery",
+            value = "A LIMIT behind a join or subquery does not stop an endless recursion that has a WHERE",
             failsWith = "57014")
-    void aLimitStopsAnEndlessRecursionThatMeetsASubquery() throws SQLException {
+    void aLimitStopsARecursionWhoseConditionAlwaysHolds() throws SQLException {
         assertThat(play("""
-                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM r)
+                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM r WHERE i > 0)
                 SELECT i FROM r WHERE NOT EXISTS (SELECT FROM numbers WHERE n = i) LIMIT 1""").getLast()).isEqualTo("[1000]");
     }
 

@@ -145,3 +145,22 @@ SELECT OPERATOR(pg_catalog.-) 3 + 1, pg_catalog.int4 '1', numeric(3, 1) '1.25', 
 SELECT pg_catalog.extract('year', date '2024-01-01'), pg_catalog.position('ab', 'b'), "position"('ab', 'b')
 SELECT id, (WITH RECURSIVE w AS (SELECT y.b AS n, x.a FROM pairs y), r(i, n) AS (SELECT 0, 0 UNION ALL SELECT i + 1, w.n FROM r JOIN w ON w.a > i WHERE i < 2) SELECT sum(n) FROM r) FROM pairs x
 SELECT id, (WITH RECURSIVE w AS (SELECT (SELECT count(*)::int FROM pairs q WHERE q.b <> y.a) AS n FROM pairs y), r(i, n) AS (SELECT 0, x.a UNION ALL SELECT i + 1, w.n FROM r JOIN w ON w.n > i WHERE i < 2) SELECT sum(n) FROM r) FROM pairs x
+WITH RECURSIVE r(i) AS (SELECT 1 UNION SELECT i % 5 + 1 FROM r) SELECT a FROM r JOIN pairs ON id >= i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, a FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, id FROM r RIGHT JOIN pairs ON id = i + 3 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, id FROM r FULL JOIN pairs ON id = i + 3 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, id FROM pairs LEFT JOIN r ON id = i + 3 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, id FROM pairs RIGHT JOIN r ON id = i + 3 LIMIT 9223372036854775807 OFFSET 0
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, count(*) OVER () FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT DISTINCT a FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT count(*) FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT r.i, s.i FROM r JOIN r s ON r.i = s.i + 1 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, (i, 1) IN (SELECT a, b FROM pairs) FROM r LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT id, (id, a) NOT IN (SELECT i, b FROM r JOIN pairs ON id = i LIMIT 1000) FROM pairs
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT id FROM pairs p WHERE EXISTS (SELECT FROM r JOIN pairs q ON q.id = i WHERE q.a = p.b)
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT id, (SELECT count(*) FROM (SELECT i FROM r JOIN pairs q ON q.id = i LIMIT 100) s WHERE i > p.id) FROM pairs p
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT a, (SELECT count(*) FROM (SELECT i FROM r JOIN pairs q ON q.id = i LIMIT 100) s) FROM pairs GROUP BY ROLLUP (a)
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT coalesce((SELECT max(i) FROM (SELECT i FROM r JOIN pairs q ON q.id = i LIMIT 100) s), id) BETWEEN id AND 9 FROM pairs
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, n FROM r JOIN (SELECT a, count(*) n FROM pairs GROUP BY ROLLUP (a)) k ON a IS NOT DISTINCT FROM nullif(i, 2) LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, a FROM r, pairs WHERE id > i AND EXISTS (SELECT FROM orders o WHERE o.id = i + a) LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, i > ALL (SELECT a FROM pairs WHERE id < i) FROM r LIMIT 1000

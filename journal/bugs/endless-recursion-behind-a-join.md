@@ -1,0 +1,19 @@
+# `LIMIT` did not stop an endless recursion behind a join
+
+**Found by** a tester (a model) who read the fix of [S9](s9-queries-without-end.md).
+
+**How it showed.** `WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT i FROM r WHERE NOT EXISTS (…) LIMIT 1` ran to its time-out. PostgreSQL answers.
+
+**Cause.** The engine runs a subquery as a join. A join reads one side whole, or keeps its few rows back until more come.
+
+**Fix.** The limited query becomes part of the recursive term, so it joins one round's rows at a time, and its answers leave the recursion as marked rows.
+`Rounds` allows that where each answer comes from one row of the recursion: no order, grouping, window, `DISTINCT` or volatile function, and not on the padded side of an outer join.
+Subqueries that do not depend on the round are materialized once, so that every round meets the same rows.
+
+**Tests.** `SessionStepsTest.aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery`. Its first form was the known bug's test. `corpus/mended.sql` has 19 recursions that end, some of which must not run in rounds.
+
+**Cost.** Such a query reads its joined tables again in each round. That includes a walk down a hierarchy, which has no `WHERE` either. One with about 1,000 rounds over a small table took 4 s on an overloaded machine.
+
+**Left.** A recursion whose term has a `WHERE` is taken to end. Otherwise a calendar of 10,000 days would scan the table that it joins 10,000 times.
+`SessionStepsTest.aLimitStopsARecursionWhoseConditionAlwaysHolds` marks that as a known bug. The forms that `Rounds` does not allow can still run to their time-out.
+So can a recursion that is read twice or within a correlated subquery, and a `LIMIT` that is itself a subquery.
