@@ -64,11 +64,11 @@ class FeedTest extends OnEachVersion {
                 CREATE TABLE busy (LIKE keyed INCLUDING ALL); CREATE TABLE large (LIKE keyed INCLUDING ALL);
                 INSERT INTO large VALUES (0); CREATE TABLE empty (id int)""");
         rig.start();
-        rig.sql("DELETE FROM keyless WHERE id = 4");
 
         assertTakesOver("keyed", 1, "");
-        assertTakesOver("keyless", 3, "INSERT INTO t VALUES (5)");
+        assertTakesOver("keyless", 4, "INSERT INTO t VALUES (5)");
         rig.sql("DELETE FROM t WHERE id = 3");
+        rig.assertMirrored();
         // Large enough to be read while it is open.
         assertTakesOver("large", 5001, "INSERT INTO t SELECT generate_series(1, 5000)");
         assertTakesOver("empty", 0, "");
