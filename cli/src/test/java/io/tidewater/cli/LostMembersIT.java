@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every query node that orders reads is gone, and none could be replaced unasked. */
 class LostMembersIT {
     private static final String READ = "SELECT tidewater_position()";
+    private static final String REFUSAL = "query-[123].* still runs, or is paused";
     private static final List<String> MEMBERS = List.of("query-1", "query-2");
 
     @Test
@@ -46,12 +47,13 @@ class LostMembersIT {
             assertThat(read(cluster, "query-3")).containsExactly("1");
             cluster.local().freeze("query-3", true);
             cluster.awaitStatus(_ -> settled(log).equals(MEMBERS));
+            assertThat(cluster.run("forget-query-nodes").err()).containsPattern(REFUSAL);
             // Without the store, neither can leave the other out.
             cluster.local().freeze("store-1", true);
             MEMBERS.forEach(member -> cluster.local().freeze(member, true));
             cluster.local().freeze("store-1", false);
 
-            assertThat(cluster.run("forget-query-nodes").err()).contains("still runs, or is paused");
+            assertThat(cluster.run("forget-query-nodes").err()).containsPattern(REFUSAL);
             MEMBERS.forEach(cluster.local()::kill);
             cluster.local().freeze("query-3", false);
 
@@ -73,7 +75,10 @@ class LostMembersIT {
             }
 
             cluster.run("forget-query-nodes").succeeded();
-            assertThat(read(cluster, "query-3")).containsExactly("2");
+            try (Connection live = connect(cluster, "query-3")) {
+                assertThat(rows(live, "SELECT count(*), tidewater_position() FROM later"))
+                        .containsExactly("0|2");
+            }
         }
     }
 

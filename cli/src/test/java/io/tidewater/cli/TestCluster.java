@@ -153,12 +153,11 @@ public final class TestCluster implements AutoCloseable {
     public Connection mirrorAfter(String database, Connection source) throws SQLException {
         Connection mirror = mirror(database);
         update(mirror, "SET statement_timeout = " + PATIENCE.toMillis());
-        update(
-                mirror,
-                "SET tidewater.min_position = "
-                        + Long.parseLong(
-                                rows(source, "SHOW tidewater.commit_position").getFirst()));
-        rows(mirror, "SELECT tidewater_position()");
+        long committed =
+                Long.parseLong(rows(source, "SHOW tidewater.commit_position").getFirst());
+        update(mirror, "SET tidewater.min_position = " + committed);
+        assertThat(Long.parseLong(rows(mirror, "SELECT tidewater_position()").getFirst()))
+                .isGreaterThanOrEqualTo(committed);
         update(mirror, "RESET statement_timeout");
         return mirror;
     }

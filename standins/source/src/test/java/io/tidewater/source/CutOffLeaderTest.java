@@ -7,6 +7,7 @@ import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ class CutOffLeaderTest {
                 directory,
                 route -> route.follow((request, _) ->
                         request == FaultyStore.Verb.CREATE ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE),
-                "(1)");
+                List.of(1));
     }
 
     @Test
@@ -29,16 +30,19 @@ class CutOffLeaderTest {
         assertGivesWay(
                 directory,
                 route -> route.passOnly(1500),
-                new Random(1).ints(2000).distinct().mapToObj("(%d)"::formatted).collect(Collectors.joining(",")));
+                new Random(1).ints(2000).distinct().boxed().toList());
     }
 
-    private static void assertGivesWay(Path directory, Consumer<FaultyStore> fault, String rows) throws SQLException {
+    private static void assertGivesWay(Path directory, Consumer<FaultyStore> fault, List<Integer> ids)
+            throws SQLException {
         try (var source = new TestSource(directory, 3, Map.of())) {
             NodeSpec first = source.awaitLeader();
             try (Sql sql = source.connect()) {
                 sql.run("CREATE TABLE t (id int PRIMARY KEY)");
                 fault.accept(source.route(first));
-                assertThat(sql.outcome("INSERT INTO t VALUES " + rows)).matches("[0-9]+|!25006|!40003");
+                String rows = ids.stream().map("(%d)"::formatted).collect(Collectors.joining(","));
+                assertThat(sql.outcome("INSERT INTO t VALUES " + rows))
+                        .isIn(Integer.toString(ids.size()), "!25006", "!40003");
             }
 
             Eventually.until(
