@@ -2,6 +2,7 @@ package io.tidewater.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.table.vector.BytesVector;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
@@ -136,14 +137,15 @@ final class TableDerivation {
 
     /**
      * A file is served as stored unless it lacks a value that Iceberg's schema cannot supply: the position of a large
-     * transaction's chunk, or a default such as NaN. Then it is written again with every column, rows in place.
+     * transaction's chunk, a default such as NaN, or a delete's null in place of a default. Then it is written again with every column, rows in place.
      * Dropped columns are blanked, and so are bounds of UUIDs.
      */
     private Part part(DataFile file, List<Column> resolved, Mask hidden) {
         boolean complete = IntStream.range(0, columns.size())
                 .allMatch(i -> file.has(columns.get(i))
                         || isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault()));
-        if (complete) {
+        boolean deletesLackDefaults = feed && mayHoldDeletes(file) && columns.stream().anyMatch(column -> showsDefault(file, column));
+        if (complete && !deletesLackDefaults) {
             boolean holdsDropped =
                     file.columns().stream().anyMatch(stats -> !presentColumnIds.contains(stats.columnId()));
             boolean holdsUuids = columns.stream()
@@ -159,7 +161,7 @@ final class TableDerivation {
             var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
-                    .forEachRemaining(writer::append);
+                    .forEachRemaining(block -> writer.append(deletesLackDefaults ? withBareDeletes(file, block) : block));
             return writer.finish();
         });
         DataFile rewritten = rewrite.get().unplaced();
@@ -167,6 +169,24 @@ final class TableDerivation {
                 rewritten,
                 new Content.Rewritten(rewritten.length(), () -> rewrite.get().bytes()),
                 hidden);
+    }
+
+    /** Of the operations, {@code delete} sorts first. */
+    private static boolean mayHoldDeletes(DataFile segment) {
+        return !(segment.stats(ChangeColumns.OPERATION).min() instanceof Value.OfBytes(byte[] least)) || least[0] == 'd';
+    }
+
+    private static boolean showsDefault(DataFile file, Column column) {
+        return !file.has(column) && column.initialDefault().isPresent();
+    }
+
+    private RowBlock withBareDeletes(DataFile segment, RowBlock block) {
+        var operations = (BytesVector) block.column(columns.indexOf(ChangeColumns.OPERATION));
+        return new RowBlock(IntStream.range(0, columns.size())
+                .mapToObj(i -> showsDefault(segment, columns.get(i))
+                        ? ChangeColumns.nullWhereNoRow(block.column(i), operations)
+                        : block.column(i))
+                .toList());
     }
 
     private TableMetadata emptyTable(UUID mirror, String location) {
