@@ -1,5 +1,13 @@
 package io.tidewater.query.server;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.ArrayList;
+import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.pgwire.Field;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.query.system.RelationNamespace;
@@ -14,19 +22,23 @@ final class PreparedQuery {
 
     private final String statement;
     private final String query;
-    private final List<PgType> declaredTypes;
+    private final long transaction;
     private final List<PgType> parameterTypes;
     private final boolean readsOnlyNodeState;
 
     private List<Field> fields;
     private Reading reading;
+    private List<Integer> parameterOids;
+    private boolean hasRun;
 
-    PreparedQuery(String statement, String query, List<PgType> declaredTypes, Reading reading) {
+    /** @param transaction the number of the one that prepares it */
+    PreparedQuery(String statement, String query, List<PgType> declaredTypes, Reading reading, long transaction) {
         QueryPlan plan = reading.translated().plan();
         this.reading = reading;
         this.statement = statement;
         this.query = query;
-        this.declaredTypes = declaredTypes;
+        this.transaction = transaction;
+        parameterOids = oids(declaredTypes);
         List<PgType> inferred = reading.translated().literals().isEmpty() ? plan.parameterTypes() : List.of();
         parameterTypes = IntStream.range(0, Math.max(inferred.size(), declaredTypes.size()))
                 .mapToObj(i -> {
@@ -48,8 +60,50 @@ final class PreparedQuery {
         return query;
     }
 
-    List<PgType> declaredTypes() {
-        return declaredTypes;
+    /** With 0 for a type that is to be inferred. */
+    static List<Integer> oids(List<PgType> declaredTypes) {
+        return declaredTypes.stream().map(type -> type == PgType.UNKNOWN ? 0 : type.oid()).toList();
+    }
+
+    /** The types to translate it with. */
+    List<Integer> parameterOids() {
+        return parameterOids;
+    }
+
+    /**
+     * As in PostgreSQL, parameters keep their types through later DDL. But until the query has run, those may come from
+     * schemas that were already stale. Within the transaction that prepared it they must, since the source would hold locks.
+     *
+     * @param now the number of the present transaction
+     * @return whether the new translation has inferred other types, so that it must be made again
+     */
+    boolean keepParameterTypes(Translations.Translated fresh, long now) {
+        List<SqlType> before = parameters(reading.translated());
+        List<SqlType> after = parameters(fresh);
+        List<Integer> kept = new ArrayList<>(parameterOids);
+        for (int i = 0; i < Math.min(before.size(), after.size()); i++) {
+            SqlType old = before.get(i);
+            if (old.oid() == after.get(i).oid() || SqlTypes.find(old.oid()).isEmpty()) {
+                continue;
+            } else if (hasRun) {
+                kept.addAll(Collections.nCopies(Math.max(i + 1 - kept.size(), 0), 0));
+                kept.set(i, old.oid());
+            } else if (now != transaction && !readAlike(old.kind(), after.get(i).kind())) {
+                throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, "the type of parameter $%d has changed since the statement was prepared".formatted(i + 1))
+                        .withHint("Prepare it again.");
+            }
+        }
+        boolean changed = !kept.equals(parameterOids);
+        parameterOids = List.copyOf(kept);
+        return changed;
+    }
+
+    private static List<SqlType> parameters(Translations.Translated translated) {
+        return translated.literals().isEmpty() ? translated.plan().translation().parameterTypes() : List.of();
+    }
+
+    private static boolean readAlike(Kind one, Kind other) {
+        return (one.isInteger() && other.isInteger()) || Set.of(Kind.TEXT, Kind.VARCHAR).containsAll(List.of(one, other));
     }
 
     List<PgType> parameterTypes() {
@@ -79,5 +133,6 @@ final class PreparedQuery {
 
     void ranWith(List<Field> current) {
         fields = current;
+        hasRun = true;
     }
 }

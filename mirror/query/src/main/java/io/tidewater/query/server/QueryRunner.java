@@ -48,6 +48,7 @@ final class QueryRunner implements AutoCloseable {
     private final Activity.Entry activity;
     private Instant messageArrival = Instant.EPOCH;
     private Instant transactionStart = Instant.EPOCH;
+    private long transactions;
 
     QueryRunner(Shared shared, Client client, SessionReads reads) {
         this.shared = shared;
@@ -67,6 +68,7 @@ final class QueryRunner implements AutoCloseable {
 
     void noteTransaction() {
         transactionStart = messageArrival;
+        transactions++;
     }
 
     void beginTransaction() {
@@ -81,9 +83,10 @@ final class QueryRunner implements AutoCloseable {
     /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
     PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
         Optional<Snapshot> likely = reads.likely();
+        List<Integer> oids = PreparedQuery.oids(declaredTypes);
         try {
             var prepared =
-                    new PreparedQuery(statement, query, declaredTypes, read(enter(likely), query, declaredTypes));
+                    new PreparedQuery(statement, query, declaredTypes, read(enter(likely), query, oids), transactions);
             if (prepared.readsOnlyNodeState()
                     || likely.filter(it -> description.holdsBack(it, query)).isEmpty()) {
                 authorize(prepared.reading().translated().plan());
@@ -94,9 +97,9 @@ final class QueryRunner implements AutoCloseable {
                 throw e;
             }
         }
-        Reading reading = read(enter(Optional.of(description.await(query))), query, declaredTypes);
+        Reading reading = read(enter(Optional.of(description.await(query))), query, oids);
         authorize(reading.translated().plan());
-        return new PreparedQuery(statement, query, declaredTypes, reading);
+        return new PreparedQuery(statement, query, declaredTypes, reading, transactions);
     }
 
     /** Fixes the position of a transaction that is one read. */
@@ -193,9 +196,9 @@ final class QueryRunner implements AutoCloseable {
         return snapshot.map(shared.translations()::namespace).orElse(RelationNamespace.EMPTY);
     }
 
-    private Reading read(RelationNamespace namespace, String query, List<PgType> declaredTypes) {
+    private Reading read(RelationNamespace namespace, String query, List<Integer> oids) {
         Meaning meaning = conventions.meaning();
-        return new Reading(meaning, namespace, translate(namespace, query, declaredTypes, meaning));
+        return new Reading(meaning, namespace, translate(namespace, query, oids, meaning));
     }
 
     /** As in PostgreSQL, literals keep their first meaning until the search path or one of the query's tables changes. */
@@ -213,18 +216,22 @@ final class QueryRunner implements AutoCloseable {
                 && meaning.generation() == before.meaning().generation()
                 && meaning.path().equals(before.meaning().path())) {
             var mixed = new Meaning(meaning.conventions().withLiterals(literals), meaning.path(), meaning.generation());
-            Translated kept = translate(namespace, query.query(), query.declaredTypes(), mixed);
+            Translated kept = translate(namespace, query.query(), query.parameterOids(), mixed);
             if (kept.plan().readsSameTablesAs(before.translated().plan())) {
                 return kept;
             }
         }
-        query.readAgain(read(namespace, query.query(), query.declaredTypes()));
+        Reading fresh = read(namespace, query.query(), query.parameterOids());
+        query.readAgain(
+                query.keepParameterTypes(fresh.translated(), transactions)
+                        ? read(namespace, query.query(), query.parameterOids())
+                        : fresh);
         return query.reading().translated();
     }
 
     private Translated translate(
-            RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
-        Translator.Request request = request(namespace, query, declaredTypes, meaning);
+            RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
+        Translator.Request request = request(namespace, query, oids, meaning);
         try {
             return QueryEngine.work(
                     reads::checkWanted, () -> shared.translations().translate(namespace, request));
@@ -243,10 +250,7 @@ final class QueryRunner implements AutoCloseable {
     }
 
     private Translator.Request request(
-            RelationNamespace namespace, String query, List<PgType> declaredTypes, Meaning meaning) {
-        List<Integer> oids = declaredTypes.stream()
-                .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
-                .toList();
+            RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
         return new Translator.Request(
                 query, oids, meaning.conventions(), namespace.catalog(client.database(), meaning.path()));
     }
@@ -281,8 +285,8 @@ final class QueryRunner implements AutoCloseable {
                 var later = new Meaning(
                         now.conventions().withLiterals(computed.conventions().literals()), computed.path(), 0);
                 if (!Translator.agree(
-                        request(namespace, query.query(), query.declaredTypes(), computed),
-                        request(namespace, query.query(), query.declaredTypes(), later))) {
+                        request(namespace, query.query(), query.parameterOids(), computed),
+                        request(namespace, query.query(), query.parameterOids(), later))) {
                     throw PgException.unsupported("fetching rows after a change of a setting that they depend on")
                             .withHint("Change the setting before the query starts.");
                 }
