@@ -12,4 +12,9 @@ public interface TypeIdentity {
 
     /** The name that {@code format_type} and error messages use, such as {@code integer}. */
     String sqlName();
+
+    /** What stands between the elements in the text of its arrays. */
+    default char delimiter() {
+        return this == PrintedType.BOX ? ';' : ',';
+    }
 }

@@ -37,6 +37,8 @@ final class CallAnalyzer {
     private static final Set<String> CASTS =
             Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz", "oid");
 
+    private static final Set<String> FOUND_LIKE_OPERATORS = Set.of("min", "max", "nullif");
+
     private final ExpressionAnalyzer expressions;
     private final Functions functions;
 
@@ -66,6 +68,9 @@ final class CallAnalyzer {
             expressions.analysis.effects.noteClock();
         } else if (name.equals("coalesce") && expressions.scope.arguments() == null) {
             arguments.forEach(argument -> ExpressionAnalyzer.refuseSets(argument, "COALESCE"));
+        }
+        if (FOUND_LIKE_OPERATORS.contains(name)) {
+            arguments.replaceAll(expressions::operand);
         }
         Node.Clauses clauses = call.clauses();
         Optional<Expr> special = clauses.equals(Node.Clauses.NONE)

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.function.CitextOperands;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
@@ -404,6 +405,23 @@ final class ExpressionAnalyzer {
                 : Coercion.require(functions, index, SqlType.INT4, "a subscript");
     }
 
+    /** Whether the query's operators are those that the session's search path finds. */
+    boolean followsPath() {
+        return scope.arguments() == null && !analysis.views.isInside();
+    }
+
+    /** A value as an operator takes it. */
+    Expr operand(Expr value) {
+        return followsPath() ? CitextOperands.onPath(functions, value) : value;
+    }
+
+    /** A value as the {@code =} that a construct implies takes it. */
+    Expr operandOf(String construct, Expr value) {
+        return scope.arguments() == null && analysis.views.isInside()
+                ? CitextOperands.unlessCitext(value, construct)
+                : operand(value);
+    }
+
     private Expr choice(Node.Case choice) {
         Expr subject =
                 choice.subject() == null ? null : Casts.known(functions, Choices.once(analyze(choice.subject())));
@@ -414,7 +432,7 @@ final class ExpressionAnalyzer {
             Expr test = analysis.part(decided, () -> analyze(branch.condition()));
             Expr holds = subject == null
                     ? condition(test, "CASE/WHEN")
-                    : Comparisons.compare(functions, Comparison.EQUAL, subject, test);
+                    : Comparisons.compare(functions, Comparison.EQUAL, operandOf("CASE", subject), operandOf("CASE", test));
             conditions.add(holds);
             boolean never = (holds instanceof Expr.Constant && !holds.equals(Core.TRUE)) || test.isNull();
             results.add(analysis.part(decided || never, () -> analyze(branch.result())));

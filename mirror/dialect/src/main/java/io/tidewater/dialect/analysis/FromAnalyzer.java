@@ -370,7 +370,8 @@ final class FromAnalyzer {
             NamedValue first = shared(left, name, "left");
             NamedValue second = shared(right, name, "right");
             List<Expr> both = List.of(first.value(), second.value());
-            on.add(Comparisons.compare(functions, Comparison.EQUAL, first.value(), second.value()));
+            ExpressionAnalyzer operands = analysis.expressions(Scope.TOP);
+            on.add(Comparisons.compare(functions, Comparison.EQUAL, operands.operandOf("USING", first.value()), operands.operandOf("USING", second.value())));
             SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
             int modifier = first.modifier() == second.modifier()
                             && first.value()

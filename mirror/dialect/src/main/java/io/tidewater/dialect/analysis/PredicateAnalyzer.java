@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.function.CitextOperands;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Comparisons;
@@ -92,12 +93,15 @@ final class PredicateAnalyzer {
 
     Expr isDistinct(Node.IsDistinct test) {
         if (!(test.left() instanceof Node.Row && test.right() instanceof Node.Row)) {
-            return Comparisons.isDistinct(
-                    functions, expressions.analyze(test.left()), expressions.analyze(test.right()));
+            return isDistinct(expressions.analyze(test.left()), expressions.analyze(test.right()));
         }
 
         return Core.or(pairwise(
-                row(test.left()), row(test.right()), (left, right) -> Comparisons.isDistinct(functions, left, right)));
+                row(test.left()), row(test.right()), this::isDistinct));
+    }
+
+    private Expr isDistinct(Expr left, Expr right) {
+        return Comparisons.isDistinct(functions, expressions.operand(left), expressions.operand(right));
     }
 
     Expr inList(Node.InList test) {
@@ -106,12 +110,12 @@ final class PredicateAnalyzer {
                     .map(each -> operator(new Node.Operator("=", List.of(test.value(), each), 0)))
                     .toList());
         }
-        List<Expr> value = row(test.value());
+        List<Expr> value = operands(row(test.value()));
         if (!(test.value() instanceof Node.Row)) {
             Expr among = Comparisons.among(
                     functions,
                     test.list().size() > 1 ? Choices.once(value.getFirst()) : value.getFirst(),
-                    expressions.all(test.list()),
+                    operands(expressions.all(test.list())),
                     expressions::planned);
             return test.list().size() > 1 ? among : expressions.term(among, "IN");
         }
@@ -125,7 +129,7 @@ final class PredicateAnalyzer {
         Optional<Comparison> comparison =
                 Comparison.of(test.operator()).map(found -> test.all() ? found.negated() : found);
         List<Expr> value =
-                test.set() instanceof Node.Subquery ? row(test.value()) : List.of(expressions.analyze(test.value()));
+                operands(test.set() instanceof Node.Subquery ? row(test.value()) : List.of(expressions.analyze(test.value())));
         Function<List<Expr>, Expr> decisive = other -> {
             Expr holds = expressions.condition(apply(test.operator(), value, other), "ANY/ALL");
             return test.all() ? Core.not(holds) : holds;
@@ -155,7 +159,7 @@ final class PredicateAnalyzer {
         } else if (!array.type().is(Kind.ARRAY)) {
             throw new PgException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
-        return array;
+        return expressions.followsPath() ? CitextOperands.eachOnPath(functions, array) : array;
     }
 
     private Expr anyRow(Expr value, Comparison comparison, Query query) {
@@ -164,7 +168,7 @@ final class PredicateAnalyzer {
             throw new PgException(SqlState.SYNTAX_ERROR, "subquery has too many columns");
         }
         List<Expr> keys =
-                Comparisons.keys(functions, comparison, value, rows.values().getFirst());
+                Comparisons.keys(functions, comparison, value, expressions.operand(rows.values().getFirst()));
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
     }
 
@@ -215,7 +219,13 @@ final class PredicateAnalyzer {
         }
     }
 
-    private Expr apply(String symbol, Expr left, Expr right) {
+    private List<Expr> operands(List<Expr> values) {
+        return values.stream().map(expressions::operand).toList();
+    }
+
+    private Expr apply(String symbol, Expr first, Expr second) {
+        Expr left = expressions.operand(first);
+        Expr right = expressions.operand(second);
         return Comparison.of(symbol)
                 .map(comparison -> Comparisons.compare(functions, comparison, left, right))
                 .orElseGet(() -> functions.call(symbol, left, right));

@@ -84,10 +84,11 @@ final class CastFunctions {
         table.scalar("#print(timestamptz, text) text")
                 .java((Long micros, String zone) ->
                         ValueText.print(micros, SqlType.TIMESTAMPTZ, Timestamps.zone(zone)));
-        table.scalar("#read_array(text) text[]").java((String text) -> ValueText.elements(text, false));
         table.scalar("#read_vector(text) text[]").java((String text) -> ValueText.elements(text, true));
-        table.scalar("#print_array(text[]) text")
-                .java((List<@Nullable String> texts) -> PgArray.of(texts).toString());
+        table.scalar("#read_array(text, text) text[]")
+                .java((String text, String delimiter) -> ValueText.elements(text, false, delimiter.charAt(0)));
+        table.scalar("#print_array(text[], text) text")
+                .java((List<@Nullable String> texts, String delimiter) -> PgArray.of(texts).toString(delimiter.charAt(0)));
         table.scalar("#print_vector(text[]) text").java((List<String> texts) -> String.join(" ", texts));
         table.scalar("#print_record(text[]) text").java((List<@Nullable String> texts) -> ValueText.record(texts));
     }

@@ -129,11 +129,7 @@ public final class Casts {
                         ? TextForms.print(functions, value)
                         : Call.of(FunctionTable.operation("#bool_to_text"), SqlType.TEXT, value);
             case BPCHAR -> functions.call("rtrim", Core.relabel(value, SqlType.TEXT));
-            // Unlike its text, the cast of an inet always shows the mask.
-            case OPAQUE ->
-                value.type().identity() == PrintedType.INET && !to.is(Kind.NAME)
-                        ? functions.call("#inet_to_text", value)
-                        : value;
+            case OPAQUE -> to.is(Kind.NAME) ? TextForms.print(functions, value) : OpaqueFunctions.toText(functions, value);
             default -> TextForms.print(functions, value);
         };
         if (to.is(Kind.CHAR) && value.type().kind().isNumber()) {

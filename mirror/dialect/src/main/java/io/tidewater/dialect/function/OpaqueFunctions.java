@@ -1,5 +1,10 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgwire.codec.PgArray;
+import java.util.function.UnaryOperator;
+import java.util.Optional;
+import java.util.List;
 import com.google.common.base.CharMatcher;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -57,17 +62,15 @@ final class OpaqueFunctions {
             }
             return text;
         });
-        // The source's lc_monetary decides what the text means, so only its commonest form is read.
-        table.scalar("#money_to_numeric(money) numeric").java((String text) -> {
-            if (!text.matches("-?\\$[\\d,]+\\.\\d\\d")) {
-                throw PgException.unsupported("computing with money that is written as " + text);
-            }
-            return new BigDecimal(CharMatcher.anyOf("$,").removeFrom(text));
-        });
+        table.scalar("#on_path(text, bool, text[], text[]) text")
+                .java((String text, Boolean array, List<String> schemas, List<String> hidden) ->
+                        each(text, array, name -> onPath(name, schemas, hidden)));
+        table.scalar("#plain_money(text, bool) text")
+                .java((String text, Boolean array) -> each(text, array, money -> printMoney(readMoney(money))));
+        table.scalar("#money_to_numeric(money) numeric").java((String text) -> readMoney(text));
         table.scalar("#numeric_to_money(numeric) money").java((Number amount) -> {
             BigDecimal cents = Numerics.finite(amount).movePointRight(2).setScale(0, RoundingMode.HALF_UP);
-            BigDecimal rounded = BigDecimal.valueOf(cents.longValueExact(), 2);
-            return String.format(Locale.US, "%s$%,.2f", rounded.signum() < 0 ? "-" : "", rounded.abs());
+            return printMoney(BigDecimal.valueOf(cents.longValueExact(), 2));
         });
         table.scalar("#T_to_money(T)").over("int4 int8").as("$1::numeric::money");
         table.scalar("#bits_to_int4(text, int4) int4")
@@ -127,8 +130,50 @@ final class OpaqueFunctions {
                                 .contains(type.identity()));
     }
 
+    /** The text that this session should see of a stored value or array, where that may differ from what capture saw. */
+    static Optional<Expr> forSession(Functions functions, Expr stored, SqlType type) {
+        SqlType scalar = type.scalar();
+        Expr text = Core.relabel(stored, SqlType.TEXT);
+        Expr isArray = new Expr.Constant(type.is(Kind.ARRAY), SqlType.BOOL);
+        if (scalar.identity() instanceof PrintedType printed && printed.typeName().startsWith("reg")) {
+            return Optional.of(functions.call(
+                    "#on_path",
+                    text,
+                    isArray,
+                    new Expr.Constant(functions.catalog().searchedSchemas(), SqlType.TEXT.array()),
+                    new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array())));
+        } else if (scalar.identity() == PrintedType.MONEY) {
+            return Optional.of(functions.call("#plain_money", text, isArray));
+        }
+        return dependsOnZone(functions, scalar) ? Optional.of(inSessionZone(functions, text, scalar)) : Optional.empty();
+    }
+
+    private static String each(String text, boolean array, UnaryOperator<String> change) {
+        return array ? PgArray.parse(text).map(change).toString() : change.apply(text);
+    }
+
+    /** Capture reads names with no schema on its path. */
+    private static String onPath(String name, List<String> schemas, List<String> hidden) {
+        return schemas.stream()
+                .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
+                .filter(prefix -> name.startsWith(prefix) && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
+                .map(prefix -> name.substring(prefix.length()))
+                .findFirst()
+                .orElse(name);
+    }
+
+    /** Money is an integer, all of whose digits every {@code lc_monetary} prints. The C locale takes it for cents. */
+    private static BigDecimal readMoney(String text) {
+        var amount = new BigDecimal(new BigInteger(CharMatcher.inRange('0', '9').retainFrom(text)), 2);
+        return CharMatcher.anyOf("-(\u2212").matchesAnyOf(text) ? amount.negate() : amount;
+    }
+
+    private static String printMoney(BigDecimal amount) {
+        return String.format(Locale.US, "%s$%,.2f", amount.signum() < 0 ? "-" : "", amount.abs());
+    }
+
     /** Whether the stored text, which shows instants in UTC, may not be what this session should see. */
-    static boolean dependsOnZone(Functions functions, SqlType type) {
+    private static boolean dependsOnZone(Functions functions, SqlType type) {
         boolean mayHoldInstants = type.identity() instanceof UserType user
                 ? !Set.of("citext", "hstore").contains(user.typeName())
                 : type.identity() == PrintedType.TSTZRANGE || type.identity() == PrintedType.TSTZMULTIRANGE;
@@ -136,11 +181,21 @@ final class OpaqueFunctions {
     }
 
     /** The parts of a composite are not mirrored, so an instant in one cannot be told from a text that looks like it. */
-    static Expr inSessionZone(Functions functions, Expr stored, SqlType type) {
-        Expr text = Core.relabel(stored, SqlType.TEXT);
+    private static Expr inSessionZone(Functions functions, Expr text, SqlType type) {
         return type.identity() instanceof UserType
                 ? functions.call("#zoneless", text, Expr.text(type.toString()))
                 : functions.call("#rezone", text, functions.zone());
+    }
+
+    /** The cast to a string, which for two types is not their output. */
+    static Expr toText(Functions functions, Expr value) {
+        if (value.type().identity() == PrintedType.XML) {
+            throw PgException.unsupported("a cast from xml, whose XML declaration may not have been mirrored,")
+                    .withHint("concat(value) gives the text that selecting the value shows.");
+        }
+        return value.type().identity() == PrintedType.INET
+                ? functions.call("#inet_to_text", value)
+                : TextForms.print(functions, value);
     }
 
     private static String withPrefix(Inet inet) {

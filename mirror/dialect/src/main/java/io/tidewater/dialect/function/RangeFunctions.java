@@ -1,5 +1,7 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Ranges;
 import io.tidewater.dialect.value.Timestamps;
@@ -30,6 +32,11 @@ final class RangeFunctions {
         }
     }
 
+    /** Unlike a cast to text, this depends on no setting. */
+    private static Expr storedLike(Site site, String pattern) {
+        return site.call("~~", Core.relabel(site.at(0), SqlType.TEXT), Expr.text(pattern));
+    }
+
     private static void define(FunctionTable table, String range, String bound) {
         var ranges = new Ranges(SqlType.parse(bound));
         Function<String, Definition> scalar =
@@ -41,9 +48,9 @@ final class RangeFunctions {
                 .as("\"#range_text\"(concat($1), concat($2), coalesce($3, ''), $3 IS NULL)::" + range);
         scalar.apply("#lower(R) text").java((String text) -> PgRange.parse(text).lower());
         scalar.apply("#upper(R) text").java((String text) -> PgRange.parse(text).upper());
-        scalar.apply("isempty(R)").as("$1::text = 'empty'");
-        scalar.apply("lower_inc(R)").as("$1::text LIKE '[%'");
-        scalar.apply("upper_inc(R)").as("$1::text LIKE '%]'");
+        scalar.apply("isempty(R)").by(site -> storedLike(site, "empty"));
+        scalar.apply("lower_inc(R)").by(site -> storedLike(site, "[%"));
+        scalar.apply("upper_inc(R)").by(site -> storedLike(site, "%]"));
         for (String end : List.of("lower", "upper")) {
             scalar.apply(end + "(R)").as("\"#" + end + "\"($1)::" + bound);
             scalar.apply(end + "_inf(R)")

@@ -80,14 +80,6 @@ final class SystemFunctions {
                     .toList();
             return fromEnd <= parts.size() ? parts.get(parts.size() - fromEnd.intValue()) : null;
         });
-        table.scalar("#on_path(text, text[], text[]) text")
-                .java((String name, List<String> schemas, List<String> hidden) -> schemas.stream()
-                        .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
-                        .filter(prefix -> name.startsWith(prefix)
-                                && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
-                        .map(prefix -> name.substring(prefix.length()))
-                        .findFirst()
-                        .orElse(name));
         table.scalar("#fixed_id(text) oid")
                 .java((String name) -> name.matches("\\d{1,10}")
                         ? Long.valueOf(name)

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.function;
 
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.plan.Call;
@@ -39,20 +40,10 @@ public final class TextForms {
     public static Expr fromScan(Functions functions, Slot slot, SqlType type) {
         if (type.is(Kind.OPAQUE) && type.identity() == PgType.OID) {
             return Call.of(Core.CONVERT, SqlType.OID, slot);
-        } else if (type.is(Kind.OPAQUE)
-                && type.identity() instanceof PrintedType printed
-                && printed.typeName().startsWith("reg")) {
-            // Capture reads names with no schema on its path.
-            return Core.relabel(
-                    functions.call(
-                            "#on_path",
-                            Core.relabel(slot, SqlType.TEXT),
-                            new Expr.Constant(functions.catalog().searchedSchemas(), SqlType.TEXT.array()),
-                            new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array())),
-                    type);
         }
-        if (type.scalar().is(Kind.OPAQUE) && OpaqueFunctions.dependsOnZone(functions, type.scalar())) {
-            Expr text = OpaqueFunctions.inSessionZone(functions, slot, type.scalar());
+        Optional<Expr> shown = type.scalar().is(Kind.OPAQUE) ? OpaqueFunctions.forSession(functions, slot, type) : Optional.empty();
+        if (shown.isPresent()) {
+            Expr text = shown.get();
             return type.is(Kind.OPAQUE)
                     ? Core.relabel(text, type)
                     : Call.of(DECODED, type, trusted(functions, text, type), text);
@@ -133,8 +124,12 @@ public final class TextForms {
     }
 
     private static Expr elements(Functions functions, Expr text, SqlType type, UnaryOperator<Expr> read) {
-        return Core.relabel(
-                Expr.Each.of(functions.call(type.isVector() ? "#read_vector" : "#read_array", text), read), type);
+        Expr texts = type.isVector() ? functions.call("#read_vector", text) : functions.call("#read_array", text, delimiter(type));
+        return Core.relabel(Expr.Each.of(texts, read), type);
+    }
+
+    private static Expr delimiter(SqlType array) {
+        return Expr.text(String.valueOf(array.element().identity().delimiter()));
     }
 
     /** What the type's output function gives, as text. */
@@ -149,9 +144,8 @@ public final class TextForms {
             case NUMERIC -> functions.call("#print", Decimals.free(value));
             case REGCLASS, REGTYPE, REGNAMESPACE -> functions.call("#print_" + type, value);
             case ARRAY -> {
-                Expr texts = Expr.Each.of(value, element -> print(functions, element));
-                yield functions.call(
-                        type.isVector() ? "#print_vector" : "#print_array", Core.relabel(texts, SqlType.TEXT.array()));
+                Expr texts = Core.relabel(Expr.Each.of(value, element -> print(functions, element)), SqlType.TEXT.array());
+                yield type.isVector() ? functions.call("#print_vector", texts) : functions.call("#print_array", texts, delimiter(type));
             }
             case RECORD -> {
                 List<Expr> texts = Core.fields(value).stream()

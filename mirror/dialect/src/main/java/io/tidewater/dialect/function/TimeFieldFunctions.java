@@ -66,8 +66,13 @@ final class TimeFieldFunctions {
         table.scalar("date_part(text, T)")
                 .over("date time timestamp timestamptz")
                 .by(site -> offset(site, SqlType.FLOAT8).orElseGet(() -> datePart(site)));
-        table.scalar("date_part(text, interval) float8")
-                .java((String unit, Interval span) -> TimeField.of(unit).approximate(span));
+        table.scalar("date_part(text, interval)")
+                .by(site -> site.call("#interval_part", site.at(0), site.at(1), countsQuartersBack(site)));
+        table.scalar("#interval_part(text, interval, bool) float8").java((String unit, Interval span, Boolean back) -> {
+            TimeField field = TimeField.of(unit);
+            return field == TimeField.QUARTER ? quarter(span, back) : field.approximate(span);
+        });
+        table.scalar("#interval_quarter(interval, bool) int8").java((Interval span, Boolean back) -> quarter(span, back));
         table.scalar("#date_part(text, timestamp) float8").java((String unit, Long at) -> {
             TimeField field = TimeField.of(unit);
             if (!Timestamps.isFinite(at)) {
@@ -133,7 +138,10 @@ final class TimeFieldFunctions {
         if (kind == Kind.DATE && field.isWithinDay()) {
             throw field.notFor("date");
         }
-        Expr digits = site.cast(site.call("#" + field, subject(site, field)), SqlType.numeric(FIELD_DIGITS, 0));
+        Expr read = field == TimeField.QUARTER && kind == Kind.INTERVAL
+                ? site.call("#interval_quarter", site.at(1), countsQuartersBack(site))
+                : site.call("#" + field, subject(site, field));
+        Expr digits = site.cast(read, SqlType.numeric(FIELD_DIGITS, 0));
         Expr value = field.scale() == 0
                 ? digits
                 : site.call(
@@ -149,6 +157,15 @@ final class TimeFieldFunctions {
         return ENGINE_FIELDS.containsKey(field)
                 ? site.cast(site.call("#" + field, subject), SqlType.FLOAT8)
                 : site.call(subject.type().is(Kind.INTERVAL) ? "date_part" : "#date_part", site.at(0), subject);
+    }
+
+    /** From PostgreSQL 18, a negative interval has the negated quarter of its opposite. */
+    private static Expr countsQuartersBack(Site site) {
+        return new Expr.Constant(site.functions().catalog().sourceVersion() >= 18, SqlType.BOOL);
+    }
+
+    private static long quarter(Interval span, boolean back) {
+        return TimeField.QUARTER.read(span) - (back && span.months() < 0 ? 2 : 0);
     }
 
     private static TimeField field(Site site) {

@@ -120,12 +120,16 @@ public final class ValueText {
 
     /** The elements of an array literal or, without braces, of a catalog vector. */
     public static List<@Nullable String> elements(String text, boolean vector) {
-        Work.charge((long) Footprint.OBJECT * CharMatcher.is(vector ? ' ' : ',').countIn(text));
+        return elements(text, vector, ',');
+    }
+
+    public static List<@Nullable String> elements(String text, boolean vector, char delimiter) {
+        Work.charge((long) Footprint.OBJECT * CharMatcher.is(vector ? ' ' : delimiter).countIn(text));
         if (vector && !text.startsWith("{")) {
             return new ArrayList<@Nullable String>(
                     Splitter.on(' ').omitEmptyStrings().splitToList(text));
         }
-        PgArray array = PgArray.parse(text);
+        PgArray array = PgArray.parse(text, delimiter);
         if (array.dimensions().size() > 1 || array.dimensions().stream().anyMatch(each -> each.lowerBound() != 1)) {
             throw PgException.unsupported("computing with an array that has several dimensions or does not start at 1");
         }

@@ -14,13 +14,15 @@ final class ArrayParser {
     private static final Pattern BOUNDS = Pattern.compile("\\s*\\[(?:([+-]?\\d{1,9}):)?([+-]?\\d{1,9})]");
 
     private final String text;
+    private final char delimiter;
     private final List<@Nullable String> elements = new ArrayList<>();
     private final int[] lengths = new int[PgArray.MAX_DIMENSIONS];
     private int elementDepth = -1;
     private int at;
 
-    ArrayParser(String text) {
+    ArrayParser(String text, char delimiter) {
         this.text = text;
+        this.delimiter = delimiter;
     }
 
     PgArray parse() {
@@ -57,7 +59,7 @@ final class ArrayParser {
                 elements.add(accept('"') ? quoted() : unquoted());
             }
             length++;
-        } while (accept(','));
+        } while (accept(delimiter));
         require(accept('}') && (lengths[depth] == 0 || lengths[depth] == length));
         lengths[depth] = length;
     }
@@ -74,7 +76,7 @@ final class ArrayParser {
         var element = new StringBuilder();
         int kept = 0;
         boolean escaped = false;
-        for (char c = next(); c != ',' && c != '}'; c = next()) {
+        for (char c = next(); c != delimiter && c != '}'; c = next()) {
             require(c != '{' && c != '"');
             escaped |= c == '\\';
             element.append(c == '\\' ? next() : c);

@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.codec;
 
+import java.util.function.UnaryOperator;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgType;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record PgArray(List<Dimension> dimensions, List<@Nullable String> elements) {
     static final int MAX_DIMENSIONS = 6;
 
-    private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)\\A(null)?\\z|[{},\"\\\\\\s]");
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)\\A(null)?\\z|[{}\"\\\\\\s]");
 
     public record Dimension(int length, int lowerBound) {}
 
@@ -32,14 +33,23 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
 
     /** Reads a literal such as {@code {1,NULL,"a b"}}, without looking into its elements. */
     public static PgArray parse(String text) {
-        return new ArrayParser(text).parse();
+        return parse(text, ',');
+    }
+
+    public static PgArray parse(String text, char delimiter) {
+        return new ArrayParser(text, delimiter).parse();
+    }
+
+    /** An array of the same shape, with each element that is not null changed. */
+    public PgArray map(UnaryOperator<String> change) {
+        List<@Nullable String> changed = new ArrayList<>(elements.size());
+        elements.forEach(it -> changed.add(it == null ? null : change.apply(it)));
+        return new PgArray(dimensions, changed);
     }
 
     /** The same array with each element as PostgreSQL prints it. */
     PgArray normalized(DataType elementType, ZoneId zone) {
-        List<@Nullable String> printed = new ArrayList<>(elements.size());
-        elements.forEach(it -> printed.add(it == null ? null : Codecs.normalize(it, elementType, zone)));
-        return new PgArray(dimensions, printed);
+        return map(it -> Codecs.normalize(it, elementType, zone));
     }
 
     static PgArray readBinary(PgType type, byte[] bytes, int from, int to, ZoneId zone) {
@@ -110,6 +120,10 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
 
     @Override
     public String toString() {
+        return toString(',');
+    }
+
+    public String toString(char delimiter) {
         if (dimensions.isEmpty()) {
             return "{}";
         }
@@ -119,22 +133,22 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
                     it -> out.append("[" + it.lowerBound() + ":" + (it.lowerBound() + it.length() - 1) + "]"));
             out.append('=');
         }
-        append(0, elements.iterator(), out);
+        append(0, elements.iterator(), delimiter, out);
         return out.toString();
     }
 
-    private void append(int depth, Iterator<@Nullable String> remaining, StringBuilder out) {
+    private void append(int depth, Iterator<@Nullable String> remaining, char delimiter, StringBuilder out) {
         if (depth == dimensions.size()) {
             String element = remaining.next();
-            if (element != null && NEEDS_QUOTES.matcher(element).find()) {
+            if (element != null && (element.indexOf(delimiter) >= 0 || NEEDS_QUOTES.matcher(element).find())) {
                 element = '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
             }
             out.append(element == null ? "NULL" : element);
             return;
         }
         for (int i = 0; i < dimensions.get(depth).length(); i++) {
-            out.append(i == 0 ? '{' : ',');
-            append(depth + 1, remaining, out);
+            out.append(i == 0 ? '{' : delimiter);
+            append(depth + 1, remaining, delimiter, out);
         }
         out.append('}');
     }

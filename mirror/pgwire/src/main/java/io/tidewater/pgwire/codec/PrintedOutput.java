@@ -23,10 +23,8 @@ final class PrintedOutput {
         TypeIdentity type = printed.type();
         if (!printed.array()) {
             scalar(type, text, zone, out);
-        } else if (type == PrintedType.BOX) {
-            throw refusal(type); // Its arrays have another delimiter.
         } else {
-            PgArray.parse(text).writeBinary(type.oid(), element -> scalar(type, element, zone, out), out);
+            PgArray.parse(text, type.delimiter()).writeBinary(type.oid(), element -> scalar(type, element, zone, out), out);
         }
     }
 

@@ -132,6 +132,7 @@ public final class TypeRows {
         return out.add()
                 .with("oid", type.oid())
                 .with("typname", name)
+                .with("typdelim", type.scalar().identity().delimiter())
                 .with("typlen", length(type))
                 .with("typstorage", length(type) < 0 ? "x" : "p")
                 .with("typinput", functionPrefix + "in")

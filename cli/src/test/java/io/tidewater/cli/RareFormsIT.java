@@ -1,0 +1,182 @@
+package io.tidewater.cli;
+
+import static io.tidewater.cli.TestCluster.rows;
+import static io.tidewater.cli.TestCluster.update;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rare types, settings and schema changes give the source's answer, or are refused. */
+class RareFormsIT {
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+
+    private Connection source;
+    private Connection live;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18, "lc_monetary = 'de_DE.utf8'");
+        postgres.client("psql", "-X", "-c", """
+                CREATE SCHEMA ext; CREATE EXTENSION citext SCHEMA ext;
+                CREATE TYPE span AS (i interval, n int);
+                CREATE TABLE t (id int PRIMARY KEY, e ext.citext, es ext.citext[], boxes box[], tables regclass[], span span,
+                  x xml, m money, ms money[], i interval, days daterange);
+                INSERT INTO t VALUES (1, 'Ab', '{aB}', '{(1,2),(3,4);NULL;(5,6),(7,8)}', '{{t,NULL},{pg_class,t}}', '("1 day",1)',
+                  '<?xml version="1.0" encoding="UTF-8"?><a/>', 1234.5::numeric, ARRAY[(-0.05)::money], '-11 months', 'empty');
+                INSERT INTO t (id, e, es, tables, m, i) VALUES (2, 'aB', '{ab}', '{t}', (-7)::money, '-1 year');
+                CREATE VIEW pairs AS SELECT count(*) FROM t a JOIN t b USING (e);
+                CREATE VIEW cases AS SELECT CASE a.e WHEN b.e THEN 1 END FROM t a, t b;
+                CREATE VIEW exact AS SELECT count(*) FROM t WHERE e = 'Ab';
+                CREATE VIEW blind AS SELECT count(*) FROM t WHERE e OPERATOR(ext.=) 'ab';
+                CREATE TABLE rates (r real); INSERT INTO rates VALUES (0.1);
+                CREATE TABLE orders (id int PRIMARY KEY)""", postgres.url("postgres"));
+        cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
+        cluster.awaitPostgres();
+    }
+
+    @AfterAll
+    static void down() throws IOException {
+        try (TestPostgres _ = postgres) {
+            cluster.close();
+        }
+    }
+
+    @BeforeEach
+    void connect() throws SQLException {
+        source = cluster.source();
+        live = cluster.mirror("live");
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        source.close();
+        live.close();
+    }
+
+    @Test
+    void citextIgnoresCaseOnlyWhereItsOperatorsAreOnThePath() throws SQLException {
+        assertSame("SELECT min(e), max(e) FROM t");
+        for (String path : List.of("public", "public, ext")) {
+            onBoth("SET search_path = " + path);
+            assertSame(
+                    "SELECT e = 'ab', e < 'aa', e IN ('ab', 'c'), e IS DISTINCT FROM 'ab', (e, id) = ('ab', 1) FROM t ORDER BY id",
+                    "SELECT e = ANY (es), e = ANY ('{ab}'), e <> ALL (es), es = '{AB}', array_position(es, e) FROM t ORDER BY id",
+                    "SELECT nullif(e, 'ab'), CASE e WHEN 'ab' THEN 1 END, (e, 1) IS DISTINCT FROM ('ab', 1) FROM t ORDER BY id",
+                    "SELECT id FROM t WHERE e IN (SELECT e FROM t WHERE id = 1) ORDER BY id",
+                    "SELECT count(*) FROM t a JOIN t b USING (e)",
+                    "SELECT count(DISTINCT e) FROM t",
+                    "TABLE exact",
+                    "TABLE blind");
+            assertRefused("TABLE pairs", "TABLE cases");
+        }
+    }
+
+    @Test
+    void anArrayOfBoxesIsSplitAtSemicolons() throws SQLException {
+        assertSame(
+                "SELECT boxes, cardinality(boxes), boxes[1], boxes[2:3], to_json(boxes), boxes::text FROM t ORDER BY id",
+                "SELECT typname, typdelim FROM pg_type WHERE typname IN ('box', '_box', 'point') ORDER BY oid");
+    }
+
+    @Test
+    void namesInAnArrayFollowTheSearchPath() throws SQLException {
+        assertSame("SELECT tables FROM t ORDER BY id", "SELECT tables[1] FROM t WHERE id = 2");
+        onBoth("SET search_path = ext");
+        assertSame("SELECT tables FROM public.t ORDER BY id");
+    }
+
+    @Test
+    void aCastToTextIsRefusedWhereTheStoredTextMayDiffer() throws SQLException {
+        assertSame("SELECT span::text, concat(x) FROM t ORDER BY id");
+        onBoth("SET IntervalStyle = iso_8601");
+        assertRefused("SELECT span::text FROM t");
+    }
+
+    @Test
+    void xmlHasLostTheDeclarationThatItsCastKeeps() {
+        assertRefused("SELECT x::text FROM t");
+    }
+
+    @Test
+    void moneyOfAnotherLocaleIsShownInTheSessions() throws SQLException {
+        assertRefused("SELECT m FROM t", "SELECT m::text FROM t");
+        onBoth("SET lc_monetary = 'C'");
+        assertSame("SELECT m::text, ms::text, m::numeric, m = 1234.5::money FROM t ORDER BY id");
+    }
+
+    @Test
+    void theQuarterOfANegativeIntervalIsThatOfTheSourcesRelease() throws SQLException {
+        assertSame("SELECT extract(quarter FROM i), date_part('quarter', i), extract(quarter FROM -i) FROM t ORDER BY id");
+    }
+
+    @Test
+    void aPreparedParameterKeepsItsType() throws SQLException {
+        onBoth("PREPARE ran AS SELECT count(*) FROM rates WHERE r = $1");
+        onBoth("PREPARE waits AS SELECT count(*) FROM rates WHERE r = $1");
+        assertSame("EXECUTE ran('0.1')");
+        change("ALTER TABLE rates ALTER r TYPE float8");
+
+        assertSame("EXECUTE ran('0.1')");
+        assertRefused("EXECUTE waits('0.1')");
+    }
+
+    @Test
+    void inIcebergsFeedAnOldDeleteLacksALaterColumnsDefault() throws SQLException {
+        change("INSERT INTO orders VALUES (1), (2)");
+        change("DELETE FROM orders WHERE id = 1; INSERT INTO orders VALUES (3)");
+        change("ALTER TABLE orders ADD fee int DEFAULT 9");
+        String read = """
+                import os
+                from pyiceberg.catalog.rest import RestCatalog
+                catalog = RestCatalog("m", uri=os.environ["TIDEWATER_CATALOG_URI"], token=os.environ["TIDEWATER_CATALOG_TOKEN"])
+                feed = catalog.load_table(("public", "orders$changes"))
+                for test in "fee IS NULL", "fee = 9":
+                    print(sorted((row["id"], row["_op"]) for row in feed.scan(test).to_arrow().to_pylist() if row["id"]))""";
+
+        assertThat(cluster.client(
+                                TestCluster.ROOT.resolve(".tools/lake/bin/python").toString(), "-c", read)
+                        .succeeded()
+                        .out())
+                .isEqualTo("[(1, 'delete')]\n[(1, 'insert'), (2, 'insert'), (3, 'insert')]\n");
+    }
+
+    private void change(String sql) throws SQLException {
+        update(source, sql);
+        cluster.awaitPostgres();
+    }
+
+    private void onBoth(String sql) throws SQLException {
+        update(source, sql);
+        update(live, sql);
+    }
+
+    private void assertSame(String... queries) throws SQLException {
+        for (String query : queries) {
+            assertThat(rows(live, query)).as(query).isEqualTo(rows(source, query));
+        }
+    }
+
+    private void assertRefused(String... queries) {
+        for (String query : queries) {
+            assertThatThrownBy(() -> rows(live, query), query)
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
+        }
+    }
+}

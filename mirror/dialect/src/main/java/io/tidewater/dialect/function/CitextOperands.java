@@ -1,0 +1,48 @@
+package io.tidewater.dialect.function;
+
+import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.UserType;
+import io.tidewater.pgwire.session.Convention;
+import java.util.List;
+
+/**
+ * PostgreSQL finds citext's operators, {@code min} and {@code max} by the search path, and failing that takes those of text.
+ * Sorting, grouping and the functions of arrays go by the type alone.
+ */
+public final class CitextOperands {
+    private CitextOperands() {}
+
+    /** The value as the operator that the session finds takes it. */
+    public static Expr onPath(Functions functions, Expr value) {
+        return isOffPath(functions, value.type()) ? Casts.explicit(functions, value, SqlType.TEXT) : value;
+    }
+
+    /** The same for each element of the array after {@code ANY} or {@code ALL}. */
+    public static Expr eachOnPath(Functions functions, Expr array) {
+        return isOffPath(functions, array.type().scalar())
+                ? Casts.explicit(functions, array, SqlType.TEXT.array())
+                : array;
+    }
+
+    /** A view keeps the operator that its author's path found, and for some constructs the source does not print which. */
+    public static Expr unlessCitext(Expr value, String construct) {
+        if (value.type().isCitext()) {
+            throw PgException.unsupported("comparing citext by " + construct);
+        }
+        return value;
+    }
+
+    private static boolean isOffPath(Functions functions, SqlType type) {
+        if (!type.isCitext()) {
+            return false;
+        }
+        List<String> path = functions.catalog().searchedSchemas();
+        if (path.equals(List.of(Convention.UNKNOWN))) {
+            throw Convention.SEARCH_PATH.refusal(Convention.UNKNOWN);
+        }
+        return !(type.identity() instanceof UserType user
+                && (user.schema().equals("pg_catalog") || path.contains(user.schema())));
+    }
+}
