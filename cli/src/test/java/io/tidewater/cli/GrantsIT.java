@@ -51,6 +51,14 @@ class GrantsIT {
                 COMMENT ON TABLE crm.calls IS 'who rang';
                 CREATE VIEW crm.a_won AS SELECT id, note FROM crm.calls WHERE stage = 'won';
                 CREATE VIEW crm.a_first AS SELECT min(id) FROM crm.a_won;
+                CREATE VIEW crm.by_key WITH (security_barrier) AS SELECT id, note, count(*) FROM crm.calls GROUP BY id;
+                CREATE VIEW crm.over_key WITH (security_invoker) AS SELECT max(note) FROM crm.by_key;
+                CREATE TABLE crm.posts (id int PRIMARY KEY, words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED, body text);
+                INSERT INTO crm.posts (id, body) VALUES (1, 'running dogs');
+                CREATE MATERIALIZED VIEW crm.kept AS TABLE crm.notes;
+                CREATE VIEW crm.unrestorable AS TABLE crm.kept;
+                CREATE VIEW crm.unrestorable_too AS TABLE crm.unrestorable;
+                CREATE VIEW crm.unrestorable_alone AS TABLE open;
                 INSERT INTO crm.calls VALUES (1, 'won', E'a\\tb', '{x,"y z"}'), (2, 'open', NULL, NULL);
                 CREATE TABLE sales.deals (id int PRIMARY KEY); INSERT INTO sales.deals VALUES (7);
                 INSERT INTO open VALUES (1); INSERT INTO by_row VALUES (1); INSERT INTO by_column VALUES (1, 1);
@@ -125,14 +133,16 @@ class GrantsIT {
         var dora = new Analyst("dora", "--schema", "crm", "crm.calls$changes");
         String look = write(
                 "look.sql",
-                "\\d crm.calls\nTABLE crm.calls; TABLE crm.a_first; SELECT obj_description('crm.calls'::regclass)");
+                "\\d crm.calls\nTABLE crm.calls; TABLE crm.a_first; SELECT obj_description('crm.calls'::regclass);"
+                        + "TABLE crm.posts; TABLE crm.over_key;"
+                        + "SELECT reloptions FROM pg_class WHERE relname IN ('by_key', 'over_key') ORDER BY relname");
         for (String dump : List.of("pg_dump", Programs.installed("postgresql-18") + "/pg_dump")) {
             // Release 18 writes a setting that a server of release 15 does not know.
             String script = cluster.client(dump, "--no-owner", dora.variables.get("TIDEWATER_LIVE_URL"))
                     .succeeded()
                     .out()
                     .replace("SET transaction_timeout = 0;", "");
-            assertThat(script).doesNotContain("tidewater", "$changes", "cards");
+            assertThat(script).doesNotContain("tidewater", "$changes", "cards", "unrestorable");
 
             String copy = postgres.url(postgres.createDatabase());
             postgres.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", write("script.sql", script), copy);

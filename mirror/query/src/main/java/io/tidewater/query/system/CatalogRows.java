@@ -1,5 +1,6 @@
 package io.tidewater.query.system;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 public final class CatalogRows {
     private static final Map<String, Long> WELL_KNOWN_SCHEMAS = Map.of("pg_catalog", 11L, "public", 2200L);
     private static final long FIRST_USER_OID = 16_384;
+    private static final long FIRST_GENERATION_OID = 1L << 31;
     private static final long HEAP = 2;
     private static final long BTREE = 403;
 
@@ -51,9 +53,15 @@ public final class CatalogRows {
         }
     }
 
-    private record Attribute(String name, SqlType type, int modifier, boolean notNull, long collation) {
+    /** @param generation the expression of a column that is computed */
+    private record Attribute(String name, SqlType type, int modifier, boolean notNull, long collation, @Nullable String generation) {
         Attribute(String name, SqlType type, int modifier, boolean notNull) {
-            this(name, type, modifier, notNull, TypeRows.collation(type));
+            this(name, type, modifier, notNull, TypeRows.collation(type), null);
+        }
+
+        static Attribute of(Relation.Computed column) {
+            SqlType type = column.type();
+            return new Attribute(column.name(), type, type.modifier(), false, TypeRows.collation(type), column.expression());
         }
 
         Attribute(String name, SqlType type, boolean notNull) {
@@ -67,7 +75,7 @@ public final class CatalogRows {
                     type,
                     column.attributes().get("modifier").map(Integer::valueOf).orElse(type.modifier()),
                     constrained && !column.nullable(),
-                    CollationAttributes.of(column).orElse(TypeRows.collation(type)));
+                    CollationAttributes.of(column).orElse(TypeRows.collation(type)), null);
         }
     }
 
@@ -100,7 +108,8 @@ public final class CatalogRows {
                 schemas().forEach(name -> out.add().with("oid", schemaOid(name)).with("nspname", name));
             case "pg_class" -> {
                 Set<Long> linked = foreignKeys().tableOids();
-                entries().forEach(entry -> addClass(entry, out).with("relhastriggers", linked.contains(entry.oid())));
+                Map<Long, List<String>> options = viewOptions();
+                entries().forEach(entry -> addClass(entry, out).with("relhastriggers", linked.contains(entry.oid())).with("reloptions", options.get(entry.oid())));
             }
             case "pg_attribute" -> entries().forEach(entry -> addAttributes(entry, out));
             case "pg_type" -> types().addTypes(out);
@@ -118,9 +127,7 @@ public final class CatalogRows {
                         .with("oid", Part.TABLE.oid(view.id()))
                         .with(
                                 "query",
-                                view.definition()
-                                        .flatMap(SourceView.Definition::query)
-                                        .orElse(null)));
+namespace.views().query(view).orElse(null)));
             case "tidewater_view_ids" ->
                 views.forEach(view -> out.add()
                         .with("id", view.id())
@@ -135,8 +142,10 @@ public final class CatalogRows {
             case "pg_extension" -> OwnExtension.describe(out);
             case "pg_depend" -> {
                 addOwnObjects(out);
-                addViewInputs(out);
+                new ViewDependencies(tables, views).addDependencies(out);
             }
+            case "pg_rewrite" -> new ViewDependencies(tables, views).addRules(out);
+            case "pg_attrdef" -> addGenerations(out);
             case "pg_am" -> {
                 out.add().with("oid", HEAP).with("amname", "heap").with("amtype", "t");
                 out.add().with("oid", BTREE).with("amname", "btree").with("amtype", "i");
@@ -151,6 +160,24 @@ public final class CatalogRows {
 
             default -> {}
         }
+    }
+
+    /** By oid, for the views that have any. */
+    private Map<Long, List<String>> viewOptions() {
+        Map<Long, List<String>> all = new HashMap<>();
+        for (SourceView view : views) {
+            List<String> options = new ArrayList<>();
+            if (view.heading().barrier()) {
+                options.add("security_barrier=true");
+            }
+            if (view.heading().invoker()) {
+                options.add("security_invoker=true");
+            }
+            if (!options.isEmpty()) {
+                all.put(Part.TABLE.oid(view.id()), options);
+            }
+        }
+        return all;
     }
 
     private void addDatabase(long oid, String name, SystemRows out) {
@@ -181,23 +208,17 @@ public final class CatalogRows {
         types().opaqueIds().forEach(oid -> OwnExtension.addMember("pg_type", oid, out));
     }
 
-    /** By these pg_dump puts a view after what it reads. */
-    private void addViewInputs(SystemRows out) {
-        Map<Long, Integer> ids = new HashMap<>();
-        tables.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> ids.put(oid, table.id())));
-        views.forEach(view -> ids.put(view.oid(), view.id()));
-        for (SourceView view : views) {
-            view.definition().stream()
-                    .flatMap(definition -> definition.inputs().stream())
-                    .flatMap(input -> Stream.ofNullable(ids.get(input.oid())))
-                    .forEach(input -> out.add()
-                            .with("classid", CatalogIds.BY_NAME.get("pg_class"))
-                            .with("objid", Part.TABLE.oid(view.id()))
-                            .with("objsubid", 0)
-                            .with("refclassid", CatalogIds.BY_NAME.get("pg_class"))
-                            .with("refobjid", Part.TABLE.oid(input))
-                            .with("refobjsubid", 0)
-                            .with("deptype", 'n'));
+    /** By these pg_dump has the restored table compute the columns, and does not read them. */
+    private void addGenerations(SystemRows out) {
+        long oid = FIRST_GENERATION_OID;
+        for (TableSchema table : tables) {
+            int number = 0;
+            for (Attribute column : columnsById(table).values()) {
+                number++;
+                if (column.generation() != null) {
+                    out.add().with("oid", oid++).with("adrelid", Part.TABLE.oid(table)).with("adnum", number).with("adbin", column.generation());
+                }
+            }
         }
     }
 
@@ -336,7 +357,7 @@ public final class CatalogRows {
         }
         new Mirrored(table, false)
                 .computedColumns()
-                .forEach(column -> columns.put(column.id(), new Attribute(column.name(), column.type(), false)));
+                .forEach(column -> columns.put(column.id(), Attribute.of(column)));
         return columns;
     }
 
@@ -376,6 +397,8 @@ public final class CatalogRows {
                     .with("attlen", TypeRows.length(column.type()))
                     .with("attstorage", TypeRows.length(column.type()) < 0 ? "x" : "p")
                     .with("attnotnull", column.notNull())
+                    .with("atthasdef", column.generation() != null)
+                    .with("attgenerated", column.generation() != null ? "s" : "")
                     .with("attcollation", column.collation());
         }
     }

@@ -24,6 +24,9 @@ import java.util.stream.Collectors;
 
 /** The source's views, each tied to the present names of what it reads. */
 public final class MirroredViews {
+    /** The present names of a table or view, and of its columns by their numbers at the source. */
+    private record Names(Relation.Name relation, Map<Integer, String> columns) {}
+
     private final Map<Long, SourceView> byOid = new TreeMap<>();
     private final Map<QualifiedName, SourceView> byName = new HashMap<>();
     private final Map<Long, TableSchema> tables = new HashMap<>();
@@ -122,29 +125,49 @@ public final class MirroredViews {
                 heading.barrier());
     }
 
-    private Relation.Bound bind(SourceView view, SourceView.Input input) {
-        SourceView inner = byOid.get(input.oid());
+    /** The query to show. Empty while it has names that a rename has outdated, so that no dump keeps those. */
+    Optional<String> query(SourceView view) {
+        return view.definition()
+                .filter(definition -> definition.inputs().stream().noneMatch(this::isRenamed))
+                .flatMap(SourceView.Definition::query);
+    }
+
+    private boolean isRenamed(SourceView.Input input) {
+        return names(input.oid())
+                .filter(now -> !now.relation().equals(new Relation.Name(input.namespace(), input.name()))
+                        || input.columns().stream()
+                                .anyMatch(column -> column.used()
+                                        && !column.name().equals(now.columns().getOrDefault(column.number(), column.name()))))
+                .isPresent();
+    }
+
+    private Optional<Names> names(long oid) {
         Map<Integer, String> columns = new HashMap<>();
-        Relation.Name now;
+        SourceView inner = byOid.get(oid);
         if (inner != null) {
-            now = new Relation.Name(inner.heading().namespace(), inner.heading().name());
             inner.heading().columns().forEach(column -> columns.put(columns.size() + 1, column.name()));
-        } else {
-            TableSchema table = table(input.oid())
-                    .orElseThrow(() -> refusal(
-                            view, "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
-            // The policies that hold are those of the view's owner, and the mirror has every row.
-            if (Grants.restriction(table).filter("row security"::equals).isPresent()) {
-                throw refusal(view, "it reads %s, which has row security".formatted(table.name()));
-            }
-            now = new Relation.Name(table.namespace(), table.name());
+            return Optional.of(new Names(new Relation.Name(inner.heading().namespace(), inner.heading().name()), columns));
+        }
+        return table(oid).map(table -> {
             table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), column.name()));
             new Mirrored(table, false).computedColumns().forEach(column -> columns.put(column.id(), column.name()));
+            return new Names(new Relation.Name(table.namespace(), table.name()), columns);
+        });
+    }
+
+    private Relation.Bound bind(SourceView view, SourceView.Input input) {
+        Names now = names(input.oid())
+                .orElseThrow(() -> refusal(
+                        view, "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
+        // The policies that hold are those of the view's owner, and the mirror has every row.
+        if (table(input.oid()).flatMap(Grants::restriction).filter("row security"::equals).isPresent()) {
+            throw refusal(view, "it reads %s, which has row security".formatted(now.relation().name()));
         }
+        Map<Integer, String> columns = now.columns();
         requireColumns(view, input, columns);
         return new Relation.Bound(
                 new Relation.Name(input.namespace(), input.name()),
-                now,
+                now.relation(),
                 input.columns().stream()
                         .map(column -> new Relation.BoundColumn(
                                 column.name(), Optional.ofNullable(columns.get(column.number()))))

@@ -1,0 +1,109 @@
+package io.tidewater.query.system;
+
+import io.tidewater.dialect.CatalogIds;
+import io.tidewater.query.system.CatalogRows.Part;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Describes what one user's views depend on. By that pg_dump orders them, and leaves out those that it could not restore. */
+final class ViewDependencies {
+    private final List<SourceView> views;
+    private final Map<Long, TableSchema> tables = new HashMap<>();
+
+    /** Of tables and views, by their oids at the source. */
+    private final Map<Long, Integer> ids = new HashMap<>();
+
+    ViewDependencies(List<TableSchema> readable, List<SourceView> views) {
+        this.views = views;
+        readable.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
+        tables.forEach((oid, table) -> ids.put(oid, table.id()));
+        views.forEach(view -> ids.put(view.oid(), view.id()));
+    }
+
+    void addRules(SystemRows out) {
+        views.forEach(view -> out.add()
+                .with("oid", ruleOid(view))
+                .with("rulename", "_RETURN")
+                .with("ev_class", Part.TABLE.oid(view.id()))
+                .with("ev_type", '1')
+                .with("ev_enabled", 'O')
+                .with("is_instead", true));
+    }
+
+    void addDependencies(SystemRows out) {
+        Set<Long> whole = selfContained();
+        for (SourceView view : views) {
+            if (!whole.contains(view.oid())) {
+                OwnExtension.addMember("pg_class", Part.TABLE.oid(view.id()), out);
+            }
+            for (SourceView.Input input : inputs(view)) {
+                Integer id = ids.get(input.oid());
+                if (id != null) {
+                    add(view, "pg_class", Part.TABLE.oid(id), out);
+                }
+                TableSchema table = tables.get(input.oid());
+                if (table != null && mayGroupByKey(view, input, table)) {
+                    add(view, "pg_constraint", Part.CONSTRAINT.oid(table), out);
+                }
+            }
+        }
+    }
+
+    /** The source's oids of the relations that need nothing but each other. */
+    private Set<Long> selfContained() {
+        Set<Long> whole = new HashSet<>(ids.keySet());
+        for (boolean shrunk = true; shrunk; ) {
+            shrunk = false;
+            for (SourceView view : views) {
+                if (isIncomplete(view) || inputs(view).stream().anyMatch(input -> !whole.contains(input.oid()))) {
+                    shrunk |= whole.remove(view.oid());
+                }
+            }
+        }
+        return whole;
+    }
+
+    private static boolean isIncomplete(SourceView view) {
+        return view.definition()
+                .filter(it -> it.omission().isPresent() || it.ownRoutine().isPresent())
+                .isPresent();
+    }
+
+    /** The source does not tell. A needless dependency only moves the view to the end of a dump. */
+    private static boolean mayGroupByKey(SourceView view, SourceView.Input input, TableSchema table) {
+        Set<Integer> used = input.columns().stream()
+                .filter(SourceView.InputColumn::used)
+                .map(SourceView.InputColumn::number)
+                .collect(Collectors.toSet());
+        return !table.hasRowId()
+                && table.keyColumnIds().stream().allMatch(id -> used.contains(Column.place(id)))
+                && view.definition().flatMap(SourceView.Definition::query).orElse("").contains("GROUP BY");
+    }
+
+    private static List<SourceView.Input> inputs(SourceView view) {
+        return view.definition().map(SourceView.Definition::inputs).orElse(List.of());
+    }
+
+    /** A view has no constraint, so its rule takes that id. */
+    private static long ruleOid(SourceView view) {
+        return Part.CONSTRAINT.oid(view.id());
+    }
+
+    private static void add(SourceView view, String catalog, long oid, SystemRows out) {
+        out.add()
+                .with("classid", CatalogIds.BY_NAME.get("pg_rewrite"))
+                .with("objid", ruleOid(view))
+                .with("objsubid", 0)
+                .with("refclassid", CatalogIds.BY_NAME.get(catalog))
+                .with("refobjid", oid)
+                .with("refobjsubid", 0)
+                .with("deptype", 'n');
+    }
+}
