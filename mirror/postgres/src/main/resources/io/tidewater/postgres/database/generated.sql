@@ -26,7 +26,7 @@ SET
   FROM pg_attrdef d, under JOIN pg_type t ON t.oid = under.type
   WHERE adrelid = a.attrelid AND adnum = a.attnum AND t.typtype <> 'd' AND a.attcollation IN (0, 100)
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND CASE
-      WHEN refclassid = 'pg_type'::regclass THEN false
+      WHEN refclassid IN ('pg_type'::regclass, 'pg_ts_config'::regclass) THEN false
       WHEN refclassid <> 'pg_class'::regclass THEN true
       ELSE refobjsubid <> a.attnum AND refobjsubid NOT IN (SELECT attnum FROM @mirror@.mirrored_columns(a.attrelid)
         WHERE a.attcollation = 0 OR attcollation IN (0, 100)) END)
@@ -35,12 +35,19 @@ SET
       WHERE pg_get_expr(o.adbin, o.adrelid) IS DISTINCT FROM pg_get_expr(d.adbin, d.adrelid))
 $$;
 
+-- The mirror never computes such a column, and only a dump needs its expression. So its values need no check.
+CREATE OR REPLACE FUNCTION @mirror@.searches_text (a pg_attribute) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+    WHERE adrelid = a.attrelid AND adnum = a.attnum AND refclassid = 'pg_ts_config'::regclass)
+$$;
+
 CREATE OR REPLACE FUNCTION @mirror@.generated_columns (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated <> '') THEN RETURN NULL; END IF;
   RETURN (SELECT json_agg(json_build_object('id', attnum, 'name', attname,
       'type', described ->> 'type_name', 'expression', @mirror@.generation(a),
-      'stored', CASE WHEN attgenerated = 's' THEN json_build_object('type', described -> 'type', 'typmod', described -> 'typmod') END) ORDER BY attnum)
+      'stored', CASE WHEN attgenerated = 's' AND NOT @mirror@.searches_text(a)
+        THEN json_build_object('type', described -> 'type', 'typmod', described -> 'typmod') END) ORDER BY attnum)
     FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
       AND attnum NOT IN (SELECT attnum FROM @mirror@.sent_columns(root))
       AND attnum NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(root) WHERE named));

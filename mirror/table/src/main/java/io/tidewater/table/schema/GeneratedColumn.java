@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param id gives its place among the stored columns
  * @param type the source's name for it
  * @param expression SQL over the stored columns; empty if the mirror cannot be sure to compute the same
- * @param stored the type in which the source keeps its values; empty if it computes them as they are read
+ * @param stored the type in which the source keeps its values; empty if it computes them as they are read, or the mirror never does
  */
 public record GeneratedColumn(int id, String name, String type, Optional<String> expression, Optional<Stored> stored) {
     public record Stored(long type, int typmod) {}
