@@ -148,7 +148,7 @@ class DialectIT {
                 });
     }
 
-    private static byte[] binaryCopy(Connection connection, String query) throws SQLException {
+    static byte[] binaryCopy(Connection connection, String query) throws SQLException {
         var bytes = new ByteArrayOutputStream();
         try {
             connection

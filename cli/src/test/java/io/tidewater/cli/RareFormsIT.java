@@ -5,6 +5,7 @@ import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,6 +46,10 @@ class RareFormsIT {
                 CREATE VIEW exact AS SELECT count(*) FROM t WHERE e = 'Ab';
                 CREATE VIEW blind AS SELECT count(*) FROM t WHERE e OPERATOR(ext.=) 'ab';
                 CREATE TABLE rates (r real); INSERT INTO rates VALUES (0.1);
+                CREATE TABLE edges (id int, c "char", cs "char"[], i interval, spans interval[]);
+                INSERT INTO edges VALUES (1, '', '{"",a}', 'infinity', '{-infinity,1 day}'), (2, (-56)::"char", ARRAY[(-1)::"char"], '-infinity', NULL);
+                CREATE TYPE state AS ENUM ('a', 'b'); CREATE TABLE states (id int PRIMARY KEY, s state);
+                CREATE TABLE bare ();
                 CREATE TABLE orders (id int PRIMARY KEY)""", postgres.url("postgres"));
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
         cluster.awaitPostgres();
@@ -154,6 +159,56 @@ class RareFormsIT {
                         .succeeded()
                         .out())
                 .isEqualTo("[(1, 'delete')]\n[(1, 'insert'), (2, 'insert'), (3, 'insert')]\n");
+    }
+
+    @Test
+    void theEdgesOfCharsAndIntervalsHaveTheirBinaryForms() throws SQLException {
+        for (String columns : List.of("c, cs", "i, spans")) {
+            String query = "(SELECT %s FROM edges ORDER BY id)".formatted(columns);
+            assertThat(DialectIT.binaryCopy(live, query)).as(query).isEqualTo(DialectIT.binaryCopy(source, query));
+        }
+    }
+
+    @Test
+    void theStatementsOfOneMessageFormABlock() {
+        String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
+        assertThat(cluster.client("psql", "-XAtq", "-c", "LOCK t IN ACCESS SHARE MODE; DECLARE c CURSOR FOR SELECT 7; FETCH c", url).succeeded().out())
+                .isEqualTo("7\n");
+        assertThat(cluster.client("psql", "-X", "-c", "SELECT 1; SELECT 2", "-c", "DECLARE c CURSOR FOR SELECT 7", url).err())
+                .contains("can only be used in transaction blocks");
+    }
+
+    @Test
+    void aLockLeavesTheIsolationLevelOpen() throws SQLException {
+        onBoth("BEGIN");
+        onBoth("LOCK t IN ACCESS SHARE MODE");
+        onBoth("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+        assertSame("SHOW transaction_isolation", "SELECT count(*) FROM t");
+    }
+
+    @Test
+    void aZoneGivenAsAnIntervalIsRefused() {
+        assertRefused("SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE");
+    }
+
+    @Test
+    @KnownBug(value = "A feed keeps a label's old name, which has no order", failsWith = "has not been mirrored")
+    void aFeedCanBeOrderedByARenamedLabel() throws SQLException {
+        change("INSERT INTO states VALUES (1, 'a'), (2, 'b')");
+        change("ALTER TYPE state RENAME VALUE 'a' TO 'c'");
+        assertThat(rows(live, "SELECT max(s) FROM \"states$changes\"")).containsExactly("b");
+    }
+
+    @Test
+    @KnownBug(value = "A result must have a column", failsWith = "a result without columns")
+    void aTableWithoutColumnsCanBeDumped() throws SQLException {
+        assertThat(DialectIT.binaryCopy(live, "bare")).isEqualTo(DialectIT.binaryCopy(source, "bare"));
+    }
+
+    @Test
+    @KnownBug(value = "Text is read as a number by the rules of PostgreSQL 15", failsWith = "invalid input syntax")
+    void theTextOfANumberMayHaveUnderscores() throws SQLException {
+        assertSame("SELECT '1_000'::text::int");
     }
 
     private void change(String sql) throws SQLException {

@@ -1,5 +1,6 @@
 package io.tidewater.pgwire.codec;
 
+import java.nio.charset.StandardCharsets;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgType;
@@ -20,9 +21,24 @@ final class Output {
 
     /** Writes the binary form of a value that is given as text. */
     static void writeBinary(PgType type, String text, ZoneId zone, Buffer out) {
+        if (type == PgType.INTERVAL || type == PgType.CHAR) {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            binaryBytes(type, bytes, 0, bytes.length, zone, out);
+            return;
+        }
         var value = new Datum();
-        Codecs.parse(type == PgType.INTERVAL ? InputStyle.signsSpelledOut(text) : text, DataType.of(type), zone, value);
+        Codecs.parse(text, DataType.of(type), zone, value);
         write(DataType.of(type), true, value, zone, out);
+    }
+
+    /** It may be printed in any style, and only the standard's leaves signs out. */
+    private static void binaryInterval(String text, Buffer out) {
+        Interval interval = switch (text) {
+            case "infinity" -> new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+            case "-infinity" -> new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
+            default -> Interval.parse(InputStyle.signsSpelledOut(text));
+        };
+        interval.writeBinary(out);
     }
 
     static void writeLong(DataType type, boolean binary, long value, ZoneId zone, Buffer out) {
@@ -89,9 +105,10 @@ final class Output {
         } else if (type == PgType.TIME) {
             out.putLong(DateTimeParser.parse(type, bytes, from, to, zone));
         } else if (type == PgType.INTERVAL) {
-            // It may be printed in any style, and only the standard's leaves signs out.
-            Interval.parse(InputStyle.signsSpelledOut(Strings.trimmed(bytes, from, to)))
-                    .writeBinary(out);
+            binaryInterval(Strings.trimmed(bytes, from, to), out);
+        } else if (type == PgType.CHAR) {
+            // Its text is empty for 0, and an octal escape for a byte over 127.
+            out.put(from == to ? 0 : to - from == 4 && bytes[from] == '\\' ? Integer.parseInt(Strings.trimmed(bytes, from + 1, to), 8) : bytes[from]);
         } else {
             if (type == PgType.JSONB) {
                 out.put(1); // The version of the format.

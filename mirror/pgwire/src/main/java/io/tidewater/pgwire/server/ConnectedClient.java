@@ -95,7 +95,7 @@ final class ConnectedClient implements Client {
 
     @Override
     public boolean inTransactionBlock() {
-        return transaction != null && transaction.inBlock();
+        return transaction != null && transaction.outlastsStatement();
     }
 
     @Override

@@ -133,6 +133,9 @@ final class Conversation {
         }
         for (int i = 0; i < statements.size(); i++) {
             transaction.start();
+            if (statements.size() > 1) {
+                transaction.noteSharedMessage();
+            }
             Prepared prepared = prepare(statements.get(i), List.of());
             Portal portal = names.portalToBind("");
             portal.bind(prepared);

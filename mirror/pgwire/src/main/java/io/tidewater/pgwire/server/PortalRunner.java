@@ -103,7 +103,9 @@ final class PortalRunner {
             return result;
         }
         Statement statement = ((Prepared.OfSession) portal.prepared()).statement();
-        transaction.enterSession();
+        if (statement.isQuery()) {
+            transaction.enterSession();
+        }
         Result result = statement.execute(portal.parameters);
         portal.start(result);
         if (result instanceof Result.Rows && !statement.fields().equals(portal.fields())) {

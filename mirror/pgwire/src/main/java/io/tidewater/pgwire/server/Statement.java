@@ -24,6 +24,11 @@ public interface Statement {
         return false;
     }
 
+    /** False for one that runs before {@link Session#begin}, and so leaves the transaction's mode open. */
+    default boolean isQuery() {
+        return true;
+    }
+
     /** It was prepared in a block that keeps one snapshot, and has perhaps not run. In PostgreSQL a query then takes that snapshot. */
     default void fixSnapshot() {}
 }

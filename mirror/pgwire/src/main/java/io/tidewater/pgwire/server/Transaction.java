@@ -44,6 +44,7 @@ final class Transaction {
     private Status status = Status.IMPLICIT;
     private @Nullable TransactionMode mode;
     private boolean started;
+    private boolean sharesMessage;
     private boolean sessionBegun;
 
     Transaction(Client client, Session session, StatementNamespace names) {
@@ -58,6 +59,15 @@ final class Transaction {
 
     boolean inBlock() {
         return status != Status.IMPLICIT;
+    }
+
+    /** The statements of one message form a block too, though it ends by itself. */
+    boolean outlastsStatement() {
+        return inBlock() || sharesMessage;
+    }
+
+    void noteSharedMessage() {
+        sharesMessage = true;
     }
 
     TransactionMode mode() {
@@ -81,7 +91,7 @@ final class Transaction {
     }
 
     void afterPreparing(Prepared prepared) {
-        if (status == Status.BLOCK && mode().isolation().keepsSnapshot() && prepared instanceof Prepared.OfSession it) {
+        if (status == Status.BLOCK && mode().isolation().keepsSnapshot() && prepared instanceof Prepared.OfSession it && it.statement().isQuery()) {
             enterSession();
             it.statement().fixSnapshot();
         }
@@ -155,6 +165,7 @@ final class Transaction {
         status = Status.IMPLICIT;
         mode = null;
         started = false;
+        sharesMessage = false;
         savepoints.clear();
         boolean committed = false;
         try {

@@ -142,6 +142,8 @@ final class SessionCommandParser {
             name = "TimeZone";
             if (tokens.acceptKeyword("local")) {
                 return new SessionCommand.Assign("SET", name, null, local);
+            } else if (tokens.peekKeyword("interval")) {
+                throw tokens.unsupported("SET TIME ZONE INTERVAL").withHint("Give the zone's name, or its offset in hours.");
             }
         } else if (tokens.acceptKeyword("names")) {
             name = "client_encoding";

@@ -24,6 +24,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection: turns each kind of {@link Command} into a statement. */
 final class QuerySession implements Session {
+    private record LockStatement(List<PgType> parameterTypes, Supplier<Result> action) implements Statement {
+        @Override
+        public List<Field> fields() {
+            return List.of();
+        }
+
+        @Override
+        public Result execute(Values parameters) {
+            return action.get();
+        }
+
+        @Override
+        public boolean isQuery() {
+            return false;
+        }
+    }
+
     private final Shared shared;
     private final Client client;
     private final SessionReads reads;
@@ -76,7 +93,7 @@ final class QuerySession implements Session {
                         declaredTypes,
                         () -> fetch.move() ? List.of() : cursors.fields(fetch.cursor()),
                         _ -> cursors.fetch(fetch));
-            case Command.Lock lock -> statement(declaredTypes, List::of, _ -> lock(sql, lock));
+            case Command.Lock lock -> new LockStatement(declaredTypes, () -> lock(sql, lock));
             case Command.Close close -> statement(declaredTypes, List::of, _ -> cursors.close(close.cursor()));
         };
     }
