@@ -127,7 +127,8 @@ class RareFormsIT {
 
     @Test
     void theQuarterOfANegativeIntervalIsThatOfTheSourcesRelease() throws SQLException {
-        assertSame("SELECT extract(quarter FROM i), date_part('quarter', i), extract(quarter FROM -i) FROM t ORDER BY id");
+        assertSame(
+                "SELECT extract(quarter FROM i), date_part('quarter', i), extract(quarter FROM -i) FROM t ORDER BY id");
     }
 
     @Test
@@ -155,7 +156,11 @@ class RareFormsIT {
                     print(sorted((row["id"], row["_op"]) for row in feed.scan(test).to_arrow().to_pylist() if row["id"]))""";
 
         assertThat(cluster.client(
-                                TestCluster.ROOT.resolve(".tools/lake/bin/python").toString(), "-c", read)
+                                TestCluster.ROOT
+                                        .resolve(".tools/lake/bin/python")
+                                        .toString(),
+                                "-c",
+                                read)
                         .succeeded()
                         .out())
                 .isEqualTo("[(1, 'delete')]\n[(1, 'insert'), (2, 'insert'), (3, 'insert')]\n");
@@ -172,9 +177,17 @@ class RareFormsIT {
     @Test
     void theStatementsOfOneMessageFormABlock() {
         String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
-        assertThat(cluster.client("psql", "-XAtq", "-c", "LOCK t IN ACCESS SHARE MODE; DECLARE c CURSOR FOR SELECT 7; FETCH c", url).succeeded().out())
+        assertThat(cluster.client(
+                                "psql",
+                                "-XAtq",
+                                "-c",
+                                "LOCK t IN ACCESS SHARE MODE; DECLARE c CURSOR FOR SELECT 7; FETCH c",
+                                url)
+                        .succeeded()
+                        .out())
                 .isEqualTo("7\n");
-        assertThat(cluster.client("psql", "-X", "-c", "SELECT 1; SELECT 2", "-c", "DECLARE c CURSOR FOR SELECT 7", url).err())
+        assertThat(cluster.client("psql", "-X", "-c", "SELECT 1; SELECT 2", "-c", "DECLARE c CURSOR FOR SELECT 7", url)
+                        .err())
                 .contains("can only be used in transaction blocks");
     }
 

@@ -7,7 +7,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "certificate",
         description = "Prints the certificate that clients should trust when the cluster uses TLS. It is no secret.",
-        footer = {"%nExample:", "  tidewater certificate --config cluster.conf > ca.pem; export AWS_CA_BUNDLE=ca.pem"})
+        footer = {"%nExample:", "  tidewater certificate --config cluster.conf > ca.pem"})
 public final class CertificateCommand implements Runnable {
     @Mixin
     ConfigOption cluster = new ConfigOption();

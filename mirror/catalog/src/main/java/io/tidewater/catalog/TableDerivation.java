@@ -2,7 +2,6 @@ package io.tidewater.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.table.vector.BytesVector;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
@@ -22,6 +21,7 @@ import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
@@ -144,7 +144,8 @@ final class TableDerivation {
         boolean complete = IntStream.range(0, columns.size())
                 .allMatch(i -> file.has(columns.get(i))
                         || isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault()));
-        boolean deletesLackDefaults = feed && mayHoldDeletes(file) && columns.stream().anyMatch(column -> showsDefault(file, column));
+        boolean deletesLackDefaults =
+                feed && mayHoldDeletes(file) && columns.stream().anyMatch(column -> showsDefault(file, column));
         if (complete && !deletesLackDefaults) {
             boolean holdsDropped =
                     file.columns().stream().anyMatch(stats -> !presentColumnIds.contains(stats.columnId()));
@@ -161,7 +162,8 @@ final class TableDerivation {
             var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
-                    .forEachRemaining(block -> writer.append(deletesLackDefaults ? withBareDeletes(file, block) : block));
+                    .forEachRemaining(
+                            block -> writer.append(deletesLackDefaults ? withBareDeletes(file, block) : block));
             return writer.finish();
         });
         DataFile rewritten = rewrite.get().unplaced();
@@ -173,7 +175,8 @@ final class TableDerivation {
 
     /** Of the operations, {@code delete} sorts first. */
     private static boolean mayHoldDeletes(DataFile segment) {
-        return !(segment.stats(ChangeColumns.OPERATION).min() instanceof Value.OfBytes(byte[] least)) || least[0] == 'd';
+        return !(segment.stats(ChangeColumns.OPERATION).min() instanceof Value.OfBytes(byte[] least))
+                || least[0] == 'd';
     }
 
     private static boolean showsDefault(DataFile file, Column column) {

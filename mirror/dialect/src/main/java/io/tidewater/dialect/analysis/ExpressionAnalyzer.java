@@ -1,11 +1,11 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.function.CitextOperands;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.CitextOperands;
 import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
@@ -432,7 +432,8 @@ final class ExpressionAnalyzer {
             Expr test = analysis.part(decided, () -> analyze(branch.condition()));
             Expr holds = subject == null
                     ? condition(test, "CASE/WHEN")
-                    : Comparisons.compare(functions, Comparison.EQUAL, operandOf("CASE", subject), operandOf("CASE", test));
+                    : Comparisons.compare(
+                            functions, Comparison.EQUAL, operandOf("CASE", subject), operandOf("CASE", test));
             conditions.add(holds);
             boolean never = (holds instanceof Expr.Constant && !holds.equals(Core.TRUE)) || test.isNull();
             results.add(analysis.part(decided || never, () -> analyze(branch.result())));

@@ -371,7 +371,11 @@ final class FromAnalyzer {
             NamedValue second = shared(right, name, "right");
             List<Expr> both = List.of(first.value(), second.value());
             ExpressionAnalyzer operands = analysis.expressions(Scope.TOP);
-            on.add(Comparisons.compare(functions, Comparison.EQUAL, operands.operandOf("USING", first.value()), operands.operandOf("USING", second.value())));
+            on.add(Comparisons.compare(
+                    functions,
+                    Comparison.EQUAL,
+                    operands.operandOf("USING", first.value()),
+                    operands.operandOf("USING", second.value())));
             SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
             int modifier = first.modifier() == second.modifier()
                             && first.value()

@@ -1,8 +1,8 @@
 package io.tidewater.dialect.analysis;
 
-import io.tidewater.dialect.function.CitextOperands;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
+import io.tidewater.dialect.function.CitextOperands;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Composites;
 import io.tidewater.dialect.function.Decimals;
@@ -96,8 +96,7 @@ final class PredicateAnalyzer {
             return isDistinct(expressions.analyze(test.left()), expressions.analyze(test.right()));
         }
 
-        return Core.or(pairwise(
-                row(test.left()), row(test.right()), this::isDistinct));
+        return Core.or(pairwise(row(test.left()), row(test.right()), this::isDistinct));
     }
 
     private Expr isDistinct(Expr left, Expr right) {
@@ -128,8 +127,8 @@ final class PredicateAnalyzer {
     Expr quantified(Node.Quantified test) {
         Optional<Comparison> comparison =
                 Comparison.of(test.operator()).map(found -> test.all() ? found.negated() : found);
-        List<Expr> value =
-                operands(test.set() instanceof Node.Subquery ? row(test.value()) : List.of(expressions.analyze(test.value())));
+        List<Expr> value = operands(
+                test.set() instanceof Node.Subquery ? row(test.value()) : List.of(expressions.analyze(test.value())));
         Function<List<Expr>, Expr> decisive = other -> {
             Expr holds = expressions.condition(apply(test.operator(), value, other), "ANY/ALL");
             return test.all() ? Core.not(holds) : holds;
@@ -167,8 +166,8 @@ final class PredicateAnalyzer {
         if (rows.columns().size() != 1) {
             throw new PgException(SqlState.SYNTAX_ERROR, "subquery has too many columns");
         }
-        List<Expr> keys =
-                Comparisons.keys(functions, comparison, value, expressions.operand(rows.values().getFirst()));
+        List<Expr> keys = Comparisons.keys(
+                functions, comparison, value, expressions.operand(rows.values().getFirst()));
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
     }
 

@@ -88,7 +88,8 @@ final class CastFunctions {
         table.scalar("#read_array(text, text) text[]")
                 .java((String text, String delimiter) -> ValueText.elements(text, false, delimiter.charAt(0)));
         table.scalar("#print_array(text[], text) text")
-                .java((List<@Nullable String> texts, String delimiter) -> PgArray.of(texts).toString(delimiter.charAt(0)));
+                .java((List<@Nullable String> texts, String delimiter) ->
+                        PgArray.of(texts).toString(delimiter.charAt(0)));
         table.scalar("#print_vector(text[]) text").java((List<String> texts) -> String.join(" ", texts));
         table.scalar("#print_record(text[]) text").java((List<@Nullable String> texts) -> ValueText.record(texts));
     }

@@ -9,7 +9,6 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.UserType;
 
@@ -129,7 +128,8 @@ public final class Casts {
                         ? TextForms.print(functions, value)
                         : Call.of(FunctionTable.operation("#bool_to_text"), SqlType.TEXT, value);
             case BPCHAR -> functions.call("rtrim", Core.relabel(value, SqlType.TEXT));
-            case OPAQUE -> to.is(Kind.NAME) ? TextForms.print(functions, value) : OpaqueFunctions.toText(functions, value);
+            case OPAQUE ->
+                to.is(Kind.NAME) ? TextForms.print(functions, value) : OpaqueFunctions.toText(functions, value);
             default -> TextForms.print(functions, value);
         };
         if (to.is(Kind.CHAR) && value.type().kind().isNumber()) {

@@ -1,10 +1,5 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.pgwire.sql.Quoting;
-import io.tidewater.pgwire.codec.PgArray;
-import java.util.function.UnaryOperator;
-import java.util.Optional;
-import java.util.List;
 import com.google.common.base.CharMatcher;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -20,12 +15,17 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.TypeIdentity;
 import io.tidewater.pgwire.UserType;
 import io.tidewater.pgwire.codec.Inet;
+import io.tidewater.pgwire.codec.PgArray;
+import io.tidewater.pgwire.sql.Quoting;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** What can be done with the types that are held as their text, other than ranges. */
@@ -135,7 +135,8 @@ final class OpaqueFunctions {
         SqlType scalar = type.scalar();
         Expr text = Core.relabel(stored, SqlType.TEXT);
         Expr isArray = new Expr.Constant(type.is(Kind.ARRAY), SqlType.BOOL);
-        if (scalar.identity() instanceof PrintedType printed && printed.typeName().startsWith("reg")) {
+        if (scalar.identity() instanceof PrintedType printed
+                && printed.typeName().startsWith("reg")) {
             return Optional.of(functions.call(
                     "#on_path",
                     text,
@@ -145,7 +146,9 @@ final class OpaqueFunctions {
         } else if (scalar.identity() == PrintedType.MONEY) {
             return Optional.of(functions.call("#plain_money", text, isArray));
         }
-        return dependsOnZone(functions, scalar) ? Optional.of(inSessionZone(functions, text, scalar)) : Optional.empty();
+        return dependsOnZone(functions, scalar)
+                ? Optional.of(inSessionZone(functions, text, scalar))
+                : Optional.empty();
     }
 
     private static String each(String text, boolean array, UnaryOperator<String> change) {
@@ -156,7 +159,8 @@ final class OpaqueFunctions {
     private static String onPath(String name, List<String> schemas, List<String> hidden) {
         return schemas.stream()
                 .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
-                .filter(prefix -> name.startsWith(prefix) && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
+                .filter(prefix -> name.startsWith(prefix)
+                        && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
                 .map(prefix -> name.substring(prefix.length()))
                 .findFirst()
                 .orElse(name);

@@ -1,7 +1,7 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Ranges;
 import io.tidewater.dialect.value.Timestamps;

@@ -1,6 +1,5 @@
 package io.tidewater.dialect.function;
 
-import com.google.common.base.CharMatcher;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;

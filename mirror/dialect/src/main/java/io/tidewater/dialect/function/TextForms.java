@@ -1,6 +1,5 @@
 package io.tidewater.dialect.function;
 
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.plan.Call;
@@ -17,6 +16,7 @@ import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.codec.IntervalStyle;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ public final class TextForms {
         if (type.is(Kind.OPAQUE) && type.identity() == PgType.OID) {
             return Call.of(Core.CONVERT, SqlType.OID, slot);
         }
-        Optional<Expr> shown = type.scalar().is(Kind.OPAQUE) ? OpaqueFunctions.forSession(functions, slot, type) : Optional.empty();
+        Optional<Expr> shown =
+                type.scalar().is(Kind.OPAQUE) ? OpaqueFunctions.forSession(functions, slot, type) : Optional.empty();
         if (shown.isPresent()) {
             Expr text = shown.get();
             return type.is(Kind.OPAQUE)
@@ -124,7 +125,9 @@ public final class TextForms {
     }
 
     private static Expr elements(Functions functions, Expr text, SqlType type, UnaryOperator<Expr> read) {
-        Expr texts = type.isVector() ? functions.call("#read_vector", text) : functions.call("#read_array", text, delimiter(type));
+        Expr texts = type.isVector()
+                ? functions.call("#read_vector", text)
+                : functions.call("#read_array", text, delimiter(type));
         return Core.relabel(Expr.Each.of(texts, read), type);
     }
 
@@ -144,8 +147,11 @@ public final class TextForms {
             case NUMERIC -> functions.call("#print", Decimals.free(value));
             case REGCLASS, REGTYPE, REGNAMESPACE -> functions.call("#print_" + type, value);
             case ARRAY -> {
-                Expr texts = Core.relabel(Expr.Each.of(value, element -> print(functions, element)), SqlType.TEXT.array());
-                yield type.isVector() ? functions.call("#print_vector", texts) : functions.call("#print_array", texts, delimiter(type));
+                Expr texts =
+                        Core.relabel(Expr.Each.of(value, element -> print(functions, element)), SqlType.TEXT.array());
+                yield type.isVector()
+                        ? functions.call("#print_vector", texts)
+                        : functions.call("#print_array", texts, delimiter(type));
             }
             case RECORD -> {
                 List<Expr> texts = Core.fields(value).stream()

@@ -72,7 +72,8 @@ final class TimeFieldFunctions {
             TimeField field = TimeField.of(unit);
             return field == TimeField.QUARTER ? quarter(span, back) : field.approximate(span);
         });
-        table.scalar("#interval_quarter(interval, bool) int8").java((Interval span, Boolean back) -> quarter(span, back));
+        table.scalar("#interval_quarter(interval, bool) int8")
+                .java((Interval span, Boolean back) -> quarter(span, back));
         table.scalar("#date_part(text, timestamp) float8").java((String unit, Long at) -> {
             TimeField field = TimeField.of(unit);
             if (!Timestamps.isFinite(at)) {

@@ -124,7 +124,8 @@ public final class ValueText {
     }
 
     public static List<@Nullable String> elements(String text, boolean vector, char delimiter) {
-        Work.charge((long) Footprint.OBJECT * CharMatcher.is(vector ? ' ' : delimiter).countIn(text));
+        Work.charge((long) Footprint.OBJECT
+                * CharMatcher.is(vector ? ' ' : delimiter).countIn(text));
         if (vector && !text.startsWith("{")) {
             return new ArrayList<@Nullable String>(
                     Splitter.on(' ').omitEmptyStrings().splitToList(text));

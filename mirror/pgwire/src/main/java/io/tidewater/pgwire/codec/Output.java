@@ -1,10 +1,10 @@
 package io.tidewater.pgwire.codec;
 
-import java.nio.charset.StandardCharsets;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgType;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 
 /** Writes a value of a known type in its text or binary form. */
@@ -108,7 +108,12 @@ final class Output {
             binaryInterval(Strings.trimmed(bytes, from, to), out);
         } else if (type == PgType.CHAR) {
             // Its text is empty for 0, and an octal escape for a byte over 127.
-            out.put(from == to ? 0 : to - from == 4 && bytes[from] == '\\' ? Integer.parseInt(Strings.trimmed(bytes, from + 1, to), 8) : bytes[from]);
+            out.put(
+                    from == to
+                            ? 0
+                            : to - from == 4 && bytes[from] == '\\'
+                                    ? Integer.parseInt(Strings.trimmed(bytes, from + 1, to), 8)
+                                    : bytes[from]);
         } else {
             if (type == PgType.JSONB) {
                 out.put(1); // The version of the format.

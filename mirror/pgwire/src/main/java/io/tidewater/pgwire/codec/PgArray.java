@@ -1,6 +1,5 @@
 package io.tidewater.pgwire.codec;
 
-import java.util.function.UnaryOperator;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgType;
@@ -11,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +140,9 @@ public record PgArray(List<Dimension> dimensions, List<@Nullable String> element
     private void append(int depth, Iterator<@Nullable String> remaining, char delimiter, StringBuilder out) {
         if (depth == dimensions.size()) {
             String element = remaining.next();
-            if (element != null && (element.indexOf(delimiter) >= 0 || NEEDS_QUOTES.matcher(element).find())) {
+            if (element != null
+                    && (element.indexOf(delimiter) >= 0
+                            || NEEDS_QUOTES.matcher(element).find())) {
                 element = '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
             }
             out.append(element == null ? "NULL" : element);

@@ -24,7 +24,8 @@ final class PrintedOutput {
         if (!printed.array()) {
             scalar(type, text, zone, out);
         } else {
-            PgArray.parse(text, type.delimiter()).writeBinary(type.oid(), element -> scalar(type, element, zone, out), out);
+            PgArray.parse(text, type.delimiter())
+                    .writeBinary(type.oid(), element -> scalar(type, element, zone, out), out);
         }
     }
 

@@ -91,7 +91,10 @@ final class Transaction {
     }
 
     void afterPreparing(Prepared prepared) {
-        if (status == Status.BLOCK && mode().isolation().keepsSnapshot() && prepared instanceof Prepared.OfSession it && it.statement().isQuery()) {
+        if (status == Status.BLOCK
+                && mode().isolation().keepsSnapshot()
+                && prepared instanceof Prepared.OfSession it
+                && it.statement().isQuery()) {
             enterSession();
             it.statement().fixSnapshot();
         }

@@ -143,7 +143,8 @@ final class SessionCommandParser {
             if (tokens.acceptKeyword("local")) {
                 return new SessionCommand.Assign("SET", name, null, local);
             } else if (tokens.peekKeyword("interval")) {
-                throw tokens.unsupported("SET TIME ZONE INTERVAL").withHint("Give the zone's name, or its offset in hours.");
+                throw tokens.unsupported("SET TIME ZONE INTERVAL")
+                        .withHint("Give the zone's name, or its offset in hours.");
             }
         } else if (tokens.acceptKeyword("names")) {
             name = "client_encoding";

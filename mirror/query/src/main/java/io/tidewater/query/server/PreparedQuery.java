@@ -1,17 +1,17 @@
 package io.tidewater.query.server;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.ArrayList;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.dialect.type.SqlTypes;
-import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgwire.Field;
+import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.SqlState;
 import io.tidewater.query.system.RelationNamespace;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A query as one session prepared it. Each run translates it again if a schema or a setting has changed. */
@@ -62,7 +62,9 @@ final class PreparedQuery {
 
     /** With 0 for a type that is to be inferred. */
     static List<Integer> oids(List<PgType> declaredTypes) {
-        return declaredTypes.stream().map(type -> type == PgType.UNKNOWN ? 0 : type.oid()).toList();
+        return declaredTypes.stream()
+                .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
+                .toList();
     }
 
     /** The types to translate it with. */
@@ -89,7 +91,10 @@ final class PreparedQuery {
                 kept.addAll(Collections.nCopies(Math.max(i + 1 - kept.size(), 0), 0));
                 kept.set(i, old.oid());
             } else if (now != transaction && !readAlike(old.kind(), after.get(i).kind())) {
-                throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, "the type of parameter $%d has changed since the statement was prepared".formatted(i + 1))
+                throw new PgException(
+                                SqlState.FEATURE_NOT_SUPPORTED,
+                                "the type of parameter $%d has changed since the statement was prepared"
+                                        .formatted(i + 1))
                         .withHint("Prepare it again.");
             }
         }
@@ -103,7 +108,8 @@ final class PreparedQuery {
     }
 
     private static boolean readAlike(Kind one, Kind other) {
-        return (one.isInteger() && other.isInteger()) || Set.of(Kind.TEXT, Kind.VARCHAR).containsAll(List.of(one, other));
+        return (one.isInteger() && other.isInteger())
+                || Set.of(Kind.TEXT, Kind.VARCHAR).containsAll(List.of(one, other));
     }
 
     List<PgType> parameterTypes() {

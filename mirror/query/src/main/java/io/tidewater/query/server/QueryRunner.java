@@ -229,8 +229,7 @@ final class QueryRunner implements AutoCloseable {
         return query.reading().translated();
     }
 
-    private Translated translate(
-            RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
+    private Translated translate(RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
         Translator.Request request = request(namespace, query, oids, meaning);
         try {
             return QueryEngine.work(
@@ -249,8 +248,7 @@ final class QueryRunner implements AutoCloseable {
         }
     }
 
-    private Translator.Request request(
-            RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
+    private Translator.Request request(RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
         return new Translator.Request(
                 query, oids, meaning.conventions(), namespace.catalog(client.database(), meaning.path()));
     }

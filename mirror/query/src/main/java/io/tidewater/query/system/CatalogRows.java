@@ -1,6 +1,5 @@
 package io.tidewater.query.system;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes, in PostgreSQL's catalog tables, the relations that one user may read. */
 public final class CatalogRows {
@@ -54,14 +54,21 @@ public final class CatalogRows {
     }
 
     /** @param generation the expression of a column that is computed */
-    private record Attribute(String name, SqlType type, int modifier, boolean notNull, long collation, @Nullable String generation) {
+    private record Attribute(
+            String name,
+            SqlType type,
+            int modifier,
+            boolean notNull,
+            long collation,
+            @Nullable String generation) {
         Attribute(String name, SqlType type, int modifier, boolean notNull) {
             this(name, type, modifier, notNull, TypeRows.collation(type), null);
         }
 
         static Attribute of(Relation.Computed column) {
             SqlType type = column.type();
-            return new Attribute(column.name(), type, type.modifier(), false, TypeRows.collation(type), column.expression());
+            return new Attribute(
+                    column.name(), type, type.modifier(), false, TypeRows.collation(type), column.expression());
         }
 
         Attribute(String name, SqlType type, boolean notNull) {
@@ -75,7 +82,8 @@ public final class CatalogRows {
                     type,
                     column.attributes().get("modifier").map(Integer::valueOf).orElse(type.modifier()),
                     constrained && !column.nullable(),
-                    CollationAttributes.of(column).orElse(TypeRows.collation(type)), null);
+                    CollationAttributes.of(column).orElse(TypeRows.collation(type)),
+                    null);
         }
     }
 
@@ -109,7 +117,10 @@ public final class CatalogRows {
             case "pg_class" -> {
                 Set<Long> linked = foreignKeys().tableOids();
                 Map<Long, List<String>> options = viewOptions();
-                entries().forEach(entry -> addClass(entry, out).with("relhastriggers", linked.contains(entry.oid())).with("reloptions", options.get(entry.oid())));
+                entries()
+                        .forEach(entry -> addClass(entry, out)
+                                .with("relhastriggers", linked.contains(entry.oid()))
+                                .with("reloptions", options.get(entry.oid())));
             }
             case "pg_attribute" -> entries().forEach(entry -> addAttributes(entry, out));
             case "pg_type" -> types().addTypes(out);
@@ -125,9 +136,7 @@ public final class CatalogRows {
             case "tidewater_view_queries" ->
                 views.forEach(view -> out.add()
                         .with("oid", Part.TABLE.oid(view.id()))
-                        .with(
-                                "query",
-namespace.views().query(view).orElse(null)));
+                        .with("query", namespace.views().query(view).orElse(null)));
             case "tidewater_view_ids" ->
                 views.forEach(view -> out.add()
                         .with("id", view.id())
@@ -216,7 +225,11 @@ namespace.views().query(view).orElse(null)));
             for (Attribute column : columnsById(table).values()) {
                 number++;
                 if (column.generation() != null) {
-                    out.add().with("oid", oid++).with("adrelid", Part.TABLE.oid(table)).with("adnum", number).with("adbin", column.generation());
+                    out.add()
+                            .with("oid", oid++)
+                            .with("adrelid", Part.TABLE.oid(table))
+                            .with("adnum", number)
+                            .with("adbin", column.generation());
                 }
             }
         }
@@ -355,9 +368,7 @@ namespace.views().query(view).orElse(null)));
         for (int i = 0; i < stored.size(); i++) {
             columns.put(Column.place(table.sourceColumns().get(i).id()), stored.get(i));
         }
-        new Mirrored(table, false)
-                .computedColumns()
-                .forEach(column -> columns.put(column.id(), Attribute.of(column)));
+        new Mirrored(table, false).computedColumns().forEach(column -> columns.put(column.id(), Attribute.of(column)));
         return columns;
     }
 

@@ -137,7 +137,8 @@ public final class MirroredViews {
                 .filter(now -> !now.relation().equals(new Relation.Name(input.namespace(), input.name()))
                         || input.columns().stream()
                                 .anyMatch(column -> column.used()
-                                        && !column.name().equals(now.columns().getOrDefault(column.number(), column.name()))))
+                                        && !column.name()
+                                                .equals(now.columns().getOrDefault(column.number(), column.name()))))
                 .isPresent();
     }
 
@@ -146,7 +147,10 @@ public final class MirroredViews {
         SourceView inner = byOid.get(oid);
         if (inner != null) {
             inner.heading().columns().forEach(column -> columns.put(columns.size() + 1, column.name()));
-            return Optional.of(new Names(new Relation.Name(inner.heading().namespace(), inner.heading().name()), columns));
+            return Optional.of(new Names(
+                    new Relation.Name(
+                            inner.heading().namespace(), inner.heading().name()),
+                    columns));
         }
         return table(oid).map(table -> {
             table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), column.name()));
@@ -160,8 +164,14 @@ public final class MirroredViews {
                 .orElseThrow(() -> refusal(
                         view, "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
         // The policies that hold are those of the view's owner, and the mirror has every row.
-        if (table(input.oid()).flatMap(Grants::restriction).filter("row security"::equals).isPresent()) {
-            throw refusal(view, "it reads %s, which has row security".formatted(now.relation().name()));
+        if (table(input.oid())
+                .flatMap(Grants::restriction)
+                .filter("row security"::equals)
+                .isPresent()) {
+            throw refusal(
+                    view,
+                    "it reads %s, which has row security"
+                            .formatted(now.relation().name()));
         }
         Map<Integer, String> columns = now.columns();
         requireColumns(view, input, columns);

@@ -84,7 +84,10 @@ final class ViewDependencies {
                 .collect(Collectors.toSet());
         return !table.hasRowId()
                 && table.keyColumnIds().stream().allMatch(id -> used.contains(Column.place(id)))
-                && view.definition().flatMap(SourceView.Definition::query).orElse("").contains("GROUP BY");
+                && view.definition()
+                        .flatMap(SourceView.Definition::query)
+                        .orElse("")
+                        .contains("GROUP BY");
     }
 
     private static List<SourceView.Input> inputs(SourceView view) {

@@ -15,12 +15,18 @@ import org.junit.jupiter.api.Test;
 class MirroredViewsTest {
     private static final String QUERY = "SELECT name FROM public.t";
     private static final SourceView.Input INPUT = new SourceView.Input(
-            7, "public", "t", List.of(new SourceView.InputColumn(1, "id", false), new SourceView.InputColumn(2, "name", true)), false);
+            7,
+            "public",
+            "t",
+            List.of(new SourceView.InputColumn(1, "id", false), new SourceView.InputColumn(2, "name", true)),
+            false);
     private static final SourceView VIEW = new SourceView(
             2,
             8,
-            new SourceView.Heading("public", "v", List.of(new SourceView.Output("name", "text", -1)), false, false, false, true),
-            Optional.of(new SourceView.Definition(Optional.of(QUERY), Optional.empty(), List.of(INPUT), Optional.empty())));
+            new SourceView.Heading(
+                    "public", "v", List.of(new SourceView.Output("name", "text", -1)), false, false, false, true),
+            Optional.of(
+                    new SourceView.Definition(Optional.of(QUERY), Optional.empty(), List.of(INPUT), Optional.empty())));
 
     @Test
     void aQueryIsNotShownWithNamesThatARenameHasOutdated() {

@@ -1,0 +1,14 @@
+# A prepared parameter took its column's new type
+
+**Found by** a tester (a model) who tried clients and connectors against a real cluster.
+
+**How it showed.** A prepared `r = $1` found no row for `0.1` after `r` went from `real` to `float8`. At the source it still found one.
+
+**Cause.** Each new translation inferred the parameters' types again. PostgreSQL keeps them.
+
+**Fix.** Once a statement has run, its parameters keep their built-in types. Before that they may come from a stale schema, so the mirror cannot tell whether the
+change came first. It infers them again within the transaction that prepared it, or between integers or texts. Otherwise the statement gets `0A000`.
+
+**Test.** `RareFormsIT.aPreparedParameterKeepsItsType`.
+
+**Cost.** That refusal, after which the client must prepare again.
