@@ -87,7 +87,8 @@ final class PreparedQuery {
             SqlType old = before.get(i);
             if (old.oid() == after.get(i).oid() || SqlTypes.find(old.oid()).isEmpty()) {
                 continue;
-            } else if (hasRun) {
+            }
+            if (hasRun) {
                 kept.addAll(Collections.nCopies(Math.max(i + 1 - kept.size(), 0), 0));
                 kept.set(i, old.oid());
             } else if (now != transaction && !readAlike(old.kind(), after.get(i).kind())) {
