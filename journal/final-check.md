@@ -138,7 +138,8 @@ These changed after `f873adc3`.
 |---|---|
 | `chaos` opens its catalog with `warehouse=pinned`, and accepts `VersionExpired` in place of HTTP 410. | As strict. It never reads a catalog that moves, which is now the default; `IcebergIT` and the second workload do. |
 | The simulation | Stricter: it pages feeds and purges, and demands that pages expire. The new draw changes what each seed does. |
-| `ChaosIT` and `CrashIT` | Unchanged. |
+| `ChaosIT` and `CrashIT` | Unchanged. `ChaosIT` is still skipped on fewer than 8 cores, so a run of the tests there has no chaos on a real cluster. Where it runs, it is as strict. |
+| The simulation's check for garbage | Stricter: [memberships must cease, and pins keep their length](bugs/p12-memberships-pile-up.md). |
 | `SpreadScanIT` kills the child processes, and the differential test of maintained queries also builds in pieces and with a tiny cache. | Stricter. |
 | The benchmark's check of totals asks for at most 16 ranges, where it asked for each block. | Slightly coarser. Every row is still counted. |
 | `IcebergIT` compares all types and feeds in one read, where it did in each, and adds reads through a catalog that moves. | Narrower in the first, and stricter in the second. |

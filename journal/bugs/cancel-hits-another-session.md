@@ -9,3 +9,5 @@
 **Fix.** Pids are drawn at random from 31 bits. On another node the call now returns false. The protocol's own cancel request is passed between nodes, as before.
 
 **Test.** `PgServerTest.twoServersGiveTheirSessionsDifferentIds`, which fails without the fix. The fix has no cost.
+
+**Tried to break it.** With 20 sessions on each of two real nodes, every cancel by the other node's pid returned false. On the session's own node, the function and the protocol's request both stopped it, and its pid matched the protocol's and `pg_stat_activity`.

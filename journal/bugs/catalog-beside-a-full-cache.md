@@ -15,3 +15,5 @@ The budget for statements was not used: one rewrite can need all of it, so an op
 **Cost.** SQL reads more from the disk during and after a rewrite. A node that is short of heap may rewrite a file more than once for one download.
 
 **Left as it is.** With shapes, statements, downloads and the largest rewrite all at their limits, the shares still add up to 105%. That was not tried.
+
+**Tried to break it.** Under a heap of 512 MB, three PyIceberg clients scanned 250 MB after `ADD COLUMN … DEFAULT now()`, beside four clients that scanned it in SQL. All counts were right, and the node lived. It was one run, with no shapes or cursors.

@@ -11,3 +11,5 @@
 **Tests.** `AgreedReadsTest.aCutOffReadIsNotAheadOfAMemberThatWasFoundedUnnoticed` fails without the fix. `withNoMembersACutOffReadHasWhatTheNodeHeldAtItsLastLook` shows that such reads still advance.
 
 **Cost.** While there are no members, such a read can be up to 2 s older than before.
+
+**Tried to break it.** In [the runs of S12](s12-reads-wait-for-a-dead-member.md), no later read was behind any of 53,904 answers with `read_when_cut_off`, and none went back on its connection. Some faults paused the store while the nodes were split. Whether one hit this very window is not known.

@@ -9,3 +9,5 @@
 **Fix.** The position is fixed first, unless the statement's Bind has already arrived. `PREPARE` does likewise.
 
 **Test.** `MessageFuzzTest.aPrepareThatGetsNoSnapshotLeavesNoStatement`, which fails without the fix. The fix has no cost.
+
+**Tried to break it.** On a real node, a Parse and a `PREPARE` each timed out while their block waited for a position. Both names could then be prepared. Pipelines were not tried.

@@ -11,3 +11,5 @@
 **Test.** `CutOffLeaderTest.soDoesOneThatCanWriteOnlySmallObjects`, which fails without the fix.
 
 **Cost.** While capture is stalled, each follower moves up to 1 MB a second to and from the store.
+
+**Tried to break it.** Three times in a row, a real leader lost its packets to the store above 1,500 or 4,000 bytes. Each time the lead moved, and `live` was at most 14 s old. `CutOffLeaderTest` had come to accept any count of inserted rows, and demands the exact one again.

@@ -11,3 +11,6 @@
 **Test.** `CaptureTest.objectsThatAnEarlierMirrorLeftAreNotTakenForItsOwn`, which fails without the fix.
 
 **Cost.** One GET after each create that is answered with "exists", which follows only a lost or slow reply.
+
+**Tried to break it.** The bucket was emptied under running nodes again. Capture met a leftover object and began again, and every read was right. The simulation showed that the fix [refused a job's second report](second-report-of-a-job.md).
+The committer still reads a leftover report as its own, if epoch and millisecond both match. In a test that planted one for every millisecond, the count of rows refused it. One with the right count was not tried.

@@ -13,3 +13,7 @@
 **Cost.** After the port is opened, the node stays a client for up to a minute.
 
 **Not done.** Memberships are still never deleted, and an unheeded fault writes about 7,000 a day. Deleting them needs a floor, which every look would have to read.
+
+**Tried to break it.** The outside check passed again. In runs with cuts between the query nodes, `status` named no problem once they had ended.
+The simulation's check for garbage was still too weak, since it exempted any number of memberships, and a pin of any length. It now demands that memberships cease after the faults, and exempts only the planned slots.
+A planted bug of each kind fails it. 1,890 fresh seeds passed both checks, though one first failed [for another reason](second-report-of-a-job.md).

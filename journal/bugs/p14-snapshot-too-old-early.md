@@ -14,3 +14,6 @@ The committer's pause has no test, since the simulation pauses only at calls.
 **Cost.** Replaced files stay 22.5 minutes by default, where they stayed 15.
 
 **Failed try.** A grace of at most a minute kept less, but made reads wait for the store after a minute's outage.
+
+**Tried to break it.** In [the runs of S12](s12-reads-wait-for-a-dead-member.md), 58 blocks read for up to 15 s of a 16 s retention, also on paused nodes. Six got `72000`, each only after 16 s. Four single reads got it too: one after 16 s, and three in a run with a pause of 26 s that did not time them.
+The simulation's ledger is stricter. The two longer waits in `RacesTest` follow the new rule, and one still bounds the deletion within 5 s from both sides.

@@ -11,3 +11,5 @@
 **Test.** `SmallHeapTest.aPoolWithTheSameStatements` gets that error without the fix. It also runs a statement whose plan has left the cache.
 
 **Cost.** Once the texts in use pass the cache's 2M characters, statements are parsed again.
+
+**Tried to break it.** Six prepared statements ran across added and dropped columns, renames and recreated tables, with the cache flooded by 4.5M characters in between. All 54 outcomes were PostgreSQL's. Under a heap of 512 MB, 300 connections kept 20 statements each. The peak was not run.

@@ -23,3 +23,7 @@ The simulation's operator no longer helps a replaceable membership, and seeds 70
 **What stays.** If two or three members die within about a second, and only a node that was no member returns, it refuses reads (`AgreementTest.aNodeAnswersAfterTwoMembersHaveDiedTogether`, marked as a known bug).
 No fix keeps the other promises: two members must answer while the store is away, and a third node cannot tell dead members from two that are cut off from it and from the store, and still answering. Only a clock could, and no promise rests on clocks.
 `query.agreement = off` makes the opposite choice.
+
+**Tried to break it.** Three runs on real clusters of two or three query nodes had readers of `live` and `applied` on each node, with and without `read_when_cut_off`. Nodes were woken one at a time, split, cut off from the store and killed in turn.
+Of 96,738 answers none went back or had wrong totals, through 318 memberships, 99 of them vacant. In each run, a node that was killed before the last member served alone once restarted.
+The simulation's operator helps less than before, so that is stricter. `LostMembersIT` had lost two of `AgreementIT`'s assertions: that a running member is not forgotten, and a table's rows after the command. Both are back.

@@ -11,3 +11,5 @@
 **Tests.** `AgreementTest.aNodeThatWantsNoSeatEndsItsDeadPredecessorsMembership` and `LostMembersIT.theOnlyMemberReturnsOnAnotherPort`. The simulation's operator no longer helps when a node wants no seat.
 
 **Cost.** None. The claim keeps the IP address, because machines resumed from one image share a boot id and inode numbers.
+
+**Tried to break it.** Both outside checks passed again, and reading found no hole. Nothing else was tried.

@@ -13,3 +13,5 @@
 **Test.** `AgreedReadsTest.aNodeThatLostTheStoreFirstFollowsItsPeersAndIsUnfitOnlyWhileTheyMoveOn`. It replaces a test that demanded the refusal.
 
 **Cost.** None. A node that alone has lost the store now answers what its caches allow.
+
+**Tried to break it.** The outside check passed again, but the fix let [a removed user read again](removed-user-reads-again.md). The replaced test was wrong to demand that the owner's read fail. Yet that refusal had also kept old grants from being renewed, which nothing tested any more. Two new tests do.

@@ -9,3 +9,5 @@
 **Fix.** The first report stays, as before (`JobBoard.report`). The fix has no cost.
 
 **Test.** `RacesTest.twoNodesMayReportOneJob`, which fails without the fix.
+
+**Tried to break it.** That seed and 1,199 others pass. Only the fix's author tried this.

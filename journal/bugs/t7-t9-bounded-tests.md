@@ -9,3 +9,5 @@
 **Fix.** Every test runs on a thread of its own, and fails by name after 5 minutes, or 10 with a cluster. Each test JVM is ended after 45. `mirrorAfter` reads once, under a `statement_timeout`.
 
 `@KnownBug` marks a test that shows an open bug: it counts as skipped while it fails for the stated reason, and fails the build if it passes or fails otherwise. `KnownBugTest` checks each case.
+
+**Tried to break it.** A second reader found that `mirrorAfter`'s own read took over the wait for `min_position` from its callers, and checked nothing. It now asserts the position.

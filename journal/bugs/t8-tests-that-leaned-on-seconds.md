@@ -9,3 +9,5 @@
 **Cleared.** `ScenarioIT` and `HistoryIT` demand a checked answer from a run of 2 s. The analysts go on until they have seen the last commit, for up to 30 s, which is the promise itself.
 
 **Left.** With PostgreSQL the benchmark checks totals and `verify`, but no sampled answer, since its writers do not learn their commits' exact positions. `CasesIT`, `CachesIT` and `chaos` check answers there.
+
+**Tried to break it.** A second reader compared `TestCluster.reports` and `MirrorIT` with `6fef4705`. They wait only for a node to answer or for health, never for the value that is asserted, so they are as strict.

@@ -14,3 +14,5 @@ So the rule holds across nodes. What a cut-off node may show of `applied` obeys 
 **Cost.** A read of `applied` may wait for one more round among the members, or for the metalog after a pause. Reads of `live` pay nothing. If the store goes away when a node has a version but not its batch, and no peer has that batch, `applied` gets `57P03` there.
 
 **Not chosen.** Making `live` wait for the version log would have put the folding of every version before the dashboards.
+
+**Tried to break it.** In [the runs of S12](s12-reads-wait-for-a-dead-member.md), no read of `live` was behind an earlier read of `applied`, on any node. Logs of an older format were not tried.
