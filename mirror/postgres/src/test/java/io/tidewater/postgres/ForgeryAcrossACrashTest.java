@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crash empties the table of receipts. */
 class ForgeryAcrossACrashTest {
@@ -54,9 +56,20 @@ class ForgeryAcrossACrashTest {
         rig.assertMirrored();
     }
 
-    @Test
-    void aForgeryFromBeforeItThatIsNoNoticeDoesNotStopCapture() throws Exception {
-        forge("'hello'::text");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hello",
+                "{'kind': 'hiding'}",
+                "{'kind': 'recomputed', 'oid': #}",
+                "{'kind': 'described', 'oid': #, 'table': {}}",
+                "{'kind': 'described', 'oid': 1, 'table': {}, 'empty_leaves': []}",
+                "{'kind': 'view', 'oid': 1, 'heading': {}}",
+                "{'kind': 'learned', 'topic': 'x'}",
+                "{'kind': 'renamed'}"
+            })
+    void aForgeryFromBeforeItThatIsNoNoticeDoesNotStopCapture(String content) throws Exception {
+        forge("replace('%s', '#', 't'::regclass::oid::text)".formatted(content.replace('\'', '"')));
         rig.sql("INSERT INTO t VALUES (2)");
         crashAndResume();
         rig.assertMirrored();

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -155,8 +156,21 @@ public final class ChangeDecoder {
         }
         switch (receipts.judge(transaction, logged.place)) {
             case GENUINE -> follow(logged.notice());
-            case UNKNOWN -> follow(logged.doubtfulNotice());
+            case UNKNOWN -> followDoubtful(logged.doubtfulNotice());
             case FORGED -> {}
+        }
+    }
+
+    /** A forgery may parse and make no sense. These failures, unlike the store's or the database's, would come at every resume. */
+    private void followDoubtful(Notice notice) {
+        try {
+            follow(notice);
+        } catch (NullPointerException
+                | IllegalArgumentException
+                | IllegalStateException
+                | IndexOutOfBoundsException
+                | NoSuchElementException e) {
+            throw new UnreadableNotice(e);
         }
     }
 
