@@ -292,6 +292,9 @@ class ApplicationWinsTest extends OnEachVersion {
             rig.sql("ALTER TABLE%s UNLOGGED".formatted(words), "ALTER TABLE t SET LOGGED; INSERT INTO t VALUES (1)");
             rig.assertMirrored();
         }
+        // Outside ASCII, any character may be part of a name.
+        rig.sql("ALTER TABLE t RENAME TO €t€", "ALTER TABLE €t€ SET UNLOGGED");
+        assertThat(rig.contents()).isEmpty();
     }
 
     @Test

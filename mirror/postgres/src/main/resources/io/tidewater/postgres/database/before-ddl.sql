@@ -3,7 +3,7 @@
 -- The tables whose names stand between two patterns. In those, a space stands for the end of a keyword.
 CREATE OR REPLACE FUNCTION @mirror@.tables_between (statement text, before text, after text, path name[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  word text := '(?:"(?:[^"]|"")+"|[[:alpha:]_][[:alnum:]_$]*)';
+  word text := '(?:"(?:[^"]|"")+"|(?:[[:alpha:]_]|[^[:ascii:]])(?:[[:alnum:]_$]|[^[:ascii:]])*)';
   gap text := '[[:>:]][[:space:]]*';
 BEGIN
   RETURN QUERY SELECT DISTINCT (
