@@ -11,3 +11,5 @@
 **Test.** `ApplicationWinsTest.anOwnerWhoIsTheMirrorsRoleKeepsItsPrivilegesOnColumns` failed before, on 15 and 18.
 
 **Cost.** None. No release had the bug.
+
+**Tried to break it.** On 15 and 18, a demoted role had `UPDATE` on a quoted column with the grant option, on another without, and on a dropped one, and no `TRIGGER`. Its privileges were the same after the table was published.

@@ -12,3 +12,5 @@ Withholding all of a partition's hidden columns was only reasoned about: each ne
 **Tests.** `LastingExclusionsTest.aRenamedColumnStaysOutWhenItsTableBecomesAPartition` and `soDoesOneWhoseTableIsNewerThanThePattern` failed before, on 15 and 18.
 
 **Limits.** It left out a column that is withheld only as [a possible copy](possible-copy-attached.md).
+
+**Tried to break it.** On 15 and 18, a partition was detached, its column and it renamed, and it was attached to one table and then moved to another. The values stayed out. A possible copy did leak, and is [fixed](possible-copy-attached.md).

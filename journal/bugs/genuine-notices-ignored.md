@@ -14,3 +14,5 @@
 **Tests.** `UpgradeTest.ddlCountsWhileTheThirdReleaseHasItsFunctionsBack` and `ForgeryAcrossACrashTest.ddlCountsThoughOlderReceiptsAreRestoredAfterIt`. Both failed before, with the old values.
 
 **Cost.** While 0.3.0's functions are installed, a forged notice counts, as it does in 0.3.0. No release had the bug.
+
+**Tried to break it.** A column was rewritten after 0.3.0's `postgres install`, and after a crash with old receipts restored, on 15 and 18. The mirror had the new values. `VACUUM (FULL, FREEZE)` of `receipts` kept its start.

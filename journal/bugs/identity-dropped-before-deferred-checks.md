@@ -11,3 +11,5 @@
 **Test.** `ApplicationWinsTest.updatesGoOnIfItsIndexIsDroppedWithDeferredChecksToCome` failed before, on 15 and 18.
 
 **Cost.** That copy.
+
+**Tried to break it.** On 15 and 18, the drop was rolled back to a savepoint, followed by a delete, and done on a partition with more DDL after `SET CONSTRAINTS`. No statement failed, and the mirror equalled the source.

@@ -13,3 +13,5 @@
 **Cost.** One notice for each look at a view that is both locked and restricted. A view that regains its privilege just as the lock ends can get `42501` until the next look.
 
 **Left.** A regained privilege, a first description and the text in `pg_views` still wait for the lock, and `status` says so.
+
+**Tried to break it.** On 15 and 18, the owner lost a role while the view's table was locked, and while the view was being replaced. The view closed both times, and opened again once the role was back and the lock free.

@@ -9,3 +9,5 @@
 **Fix.** It passes over keys that are not whole.
 
 **Test.** `BulkChangeTest.theLookAheadPassesOverUpdatesUnderAnotherKey`, whole and streamed. Both failed on 15 and 18 without the fix.
+
+**Tried to break it.** On 15 and 18, updates of rows with large values surrounded two changes of key, a key dropped and added, a key changed and rolled back, a retyped key, and a column added and dropped. The mirror went on and was right.

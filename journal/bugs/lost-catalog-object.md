@@ -14,3 +14,5 @@ A running capture never reads that object, so its loss is under "Healthy" until 
 **Cost.** One listing every 10 s.
 
 **Left.** An object that is lost while no capture runs, or that is damaged, must come from a backup, and `status` names it. A new copy cannot do without it: it holds the next table id, on which grants rest, and what was withheld.
+
+**Tried to break it.** On 15 and 18, the catalogs were deleted under a running capture. One came back, and capture resumed after a restart.

@@ -12,3 +12,5 @@ A value without a form in UTF-8 fails as it did.
 **Test.** `EncodingsTest`, in four encodings, by the stream and by a catch-up. Every case failed on 15 and 18 without the fix.
 
 **Cost.** Such a database's stream is always text, and capture passes twice more over text that is not ASCII. Neither was measured. Each resume asks for its characters again.
+
+**Tried to break it.** Every convertible character of `EUC_JP`, `EUC_TW` (four of its four-byte planes) and `WIN1252` on 18, and of `EUC_KR`, `EUC_CN`, `EUC_JIS_2004` and a sample of `SQL_ASCII` on 15, went through the first copy, the stream and a restart with a backlog. They stood in keys, arrays, JSON, composites and large values, and a few in names. All equalled the source, and a foreign message with an odd prefix caused no new copy. A catch-up in `LATIN2` agreed on both versions.

@@ -9,3 +9,5 @@
 **Fix.** A column is described as not null only once its constraint is valid.
 
 **Test.** `MigrationTest.aColumnMayBeNullUntilItsConstraintIsValid`, which fails on 18 without the fix. The fix has no cost.
+
+**Tried to break it.** On 18, a partitioned table got such a constraint, which was validated on one partition, then on all, then dropped and added again. `attnotnull` in the mirror was true only while it was valid on all, and single counts agreed.

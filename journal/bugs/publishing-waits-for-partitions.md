@@ -11,3 +11,5 @@
 **Test.** `ApplicationWinsTest.norDoesDdlThatBringsItsTableIntoTheMirror` failed before, on 15 and 18.
 
 **Cost.** One subtransaction. A lock that is free is still held until the commit.
+
+**Tried to break it.** On 15 and 18, both partitions were written before and after `SET LOGGED`, one by a transaction that stayed open. Nothing waited, and the mirror equalled the source.

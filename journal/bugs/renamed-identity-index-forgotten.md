@@ -12,3 +12,5 @@ By reading, `uninstall` gave such a table `DEFAULT`, under which any publication
 **Test.** `ApplicationWinsTest.anIdentitysIndexIsKnownUnderANewName` failed before at the update, on 15 and 18.
 
 **Cost.** If the index is dropped, another unique one on the same columns becomes the identity.
+
+**Tried to break it.** On 15 and 18, the index had `INCLUDE`, was renamed and rebuilt by a change of type, a column of it was renamed, and another index took its old name. A later column list gave the table the right index back, and its updates worked.

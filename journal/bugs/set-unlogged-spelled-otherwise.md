@@ -11,4 +11,5 @@
 **Test.** `ApplicationWinsTest.aTableCanBeUnloggedHoweverThatIsSpelled` failed before at its first spelling, on 15 and 18. Each failed with the programs themselves.
 
 **Tried to break it.** On 18, a semicolon in a comment within a comment still hid the statement, and so did one in a string, as in `SET DEFAULT ';', SET UNLOGGED`. The search now follows comments eight deep, and is also made without strings.
-The test has these spellings too, and failed at the first without that. By reading, a semicolon in a quoted name or between dollar quotes still hides the statement, which then fails and changes nothing.
+An unquoted name outside ASCII was missed too, unless the database's locale took its characters for letters. Now any such character counts.
+The test has these spellings, and failed without each of the two changes. By reading, a semicolon in a quoted name or between dollar quotes still hides the statement, which then fails and changes nothing.

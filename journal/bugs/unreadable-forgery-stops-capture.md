@@ -10,4 +10,7 @@
 
 **Test.** `ForgeryAcrossACrashTest.aForgeryFromBeforeItThatIsNoNoticeDoesNotStopCapture` failed before.
 
-**Cost.** A new copy of every table. A forgery that parses still counts, which is A2's known issue. By reading, one that parses and makes no sense can still stop capture, until the slot is dropped.
+**Cost.** A new copy of every table. A forgery that parses still counts, which is A2's known issue.
+
+**Tried to break it.** `hello` and `null` passed on 18. On 15, `{"kind": "hiding"}` parsed, and ended capture at every resume with a `NullPointerException`. Now a notice without a receipt also loses the log if following it fails in that way (`followDoubtful`).
+The test has eight contents, and failed with that one before. Seven such notices then passed on a cluster. One that fails only later, after it was followed, is not covered.

@@ -14,3 +14,5 @@
 **Cost.** Columns of `regclass` and `regtype` are also refilled at those statements, and at an `ALTER TABLE` that makes or rebuilds an index and has the word `index`, `type` or `expression`.
 
 **What remains.** Before PostgreSQL 17, `REINDEX` fires no event trigger. A `regclass` that names the replaced index keeps the name, where PostgreSQL prints a number, until the audit samples that row.
+
+**Tried to break it.** On 15 and 18: row types of a sub-partition, of a child under a domain and of a typed table, nested composites under `DROP DOMAIN … CASCADE`, and `regclass` values under five renames and rebuilds. On 18, also five forms of `REINDEX`. Each time the mirror equalled the source.
