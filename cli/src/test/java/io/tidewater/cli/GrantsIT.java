@@ -64,11 +64,11 @@ class GrantsIT {
                 INSERT INTO open VALUES (1); INSERT INTO by_row VALUES (1); INSERT INTO by_column VALUES (1, 1);
                 INSERT INTO cards VALUES (1, 'kept-name', 'secret-pin');
                 CREATE TABLE large (id int PRIMARY KEY, hash text, pin text);
-                INSERT INTO large SELECT i, md5(i::text), 'secret' FROM generate_series(1, 80000) i;
                 ALTER TABLE by_row ENABLE ROW LEVEL SECURITY""", postgres.url("postgres"));
         cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
         postgres.client("psql", "-X", "-c", "GRANT SELECT (id) ON by_column TO clerk", postgres.url("postgres"));
-        cluster.awaitPostgres();
+        // One commit becomes one file, where a copy may be cut between two rounds of apply.
+        change("INSERT INTO large SELECT i, md5(i::text), 'secret' FROM generate_series(1, 80000) i");
     }
 
     @AfterAll
