@@ -6,6 +6,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -48,11 +49,29 @@ final class SetArguments {
     }
 
     private static boolean foldsToNull(Expr value) {
+        if (value.isCallOf(Core.CASE)) {
+            return choosesNull(value.children());
+        } else if (value.isCallOf(Core.COALESCE)) {
+            return value.children().stream().allMatch(SetArguments::foldsToNull);
+        }
         return value.isNull()
                 || (value instanceof Call call
                         && call.operation().canCompute()
                         && !call.operation().has(Operation.Trait.LENIENT)
                         && !Core.returnsSet(call)
                         && call.children().stream().anyMatch(SetArguments::foldsToNull));
+    }
+
+    /** Whether constant conditions lead a CASE to a null. */
+    private static boolean choosesNull(List<Expr> parts) {
+        for (int i = 0; i + 1 < parts.size(); i += 2) {
+            Expr condition = parts.get(i);
+            if (Objects.equals(condition.constant(), true)) {
+                return foldsToNull(parts.get(i + 1));
+            } else if (!Objects.equals(condition.constant(), false) && !foldsToNull(condition)) {
+                return false;
+            }
+        }
+        return foldsToNull(parts.getLast());
     }
 }

@@ -124,14 +124,12 @@ final class OperandParser {
     private Optional<Node> typedLiteral() {
         Token next = in().peek(1);
         boolean severalWords = TYPES_OF_SEVERAL_WORDS.contains(in().peek().text());
-        int modifiersEnd = in().peek(3).isSymbol(",") ? 5 : 3;
-        boolean possible = next.kind() == Token.Kind.STRING
+        int nameEnd = next.isSymbol(".") && in().peek(2).isIdentifier() ? 3 : 1;
+        int modifiersEnd = nameEnd + (in().peek(nameEnd + 2).isSymbol(",") ? 4 : 2);
+        boolean possible = in().peek(nameEnd).kind() == Token.Kind.STRING
                 || (severalWords && next.kind() == Token.Kind.WORD)
-                || (next.isSymbol(".")
-                        && in().peek(2).isIdentifier()
-                        && in().peek(3).kind() == Token.Kind.STRING)
-                || (next.isSymbol("(")
-                        && in().peek(2).kind() == Token.Kind.INTEGER
+                || (in().peek(nameEnd).isSymbol("(")
+                        && in().peek(nameEnd + 1).kind() == Token.Kind.INTEGER
                         && in().peek(modifiersEnd).isSymbol(")")
                         && (severalWords || in().peek(modifiersEnd + 1).kind() == Token.Kind.STRING));
         if (!possible || !in().peekName()) {

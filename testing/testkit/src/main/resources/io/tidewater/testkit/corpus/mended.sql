@@ -164,3 +164,8 @@ WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FR
 WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, n FROM r JOIN (SELECT a, count(*) n FROM pairs GROUP BY ROLLUP (a)) k ON a IS NOT DISTINCT FROM nullif(i, 2) LIMIT 1000
 WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, a FROM r, pairs WHERE id > i AND EXISTS (SELECT FROM orders o WHERE o.id = i + a) LIMIT 1000
 WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION ALL SELECT id FROM r JOIN pairs ON id = i + 2) SELECT i, i > ALL (SELECT a FROM pairs WHERE id < i) FROM r LIMIT 1000
+SELECT generate_series(1, 3) + CASE WHEN false THEN a END, generate_series(1, 2) + CASE WHEN true THEN NULL ELSE a END FROM pairs
+SELECT generate_series(1, 3) + CASE WHEN a = NULL THEN a END, generate_series(1, 2) + coalesce(a + NULL, NULL) FROM pairs
+SELECT generate_series(1, 3) + CASE WHEN a > 2 THEN NULL::int END FROM pairs
+SELECT generate_series(1, 3) + CASE WHEN true THEN a END FROM pairs
+SELECT pg_catalog.varchar(1) 'ab', pg_catalog.numeric(3, 1) '1.25', pg_catalog.bpchar(2) 'abc'
