@@ -2,13 +2,17 @@ package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.Probe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,10 @@ class SourceDescriptionIT {
             CREATE TYPE sales.stage AS ENUM ('new', 'old');
             CREATE TYPE finding AS ENUM ('flu', 'gout');
             CREATE DOMAIN quantity AS int;
+            CREATE DOMAIN sales.code AS varchar(4) NOT NULL;
+            CREATE TABLE parcels (id int PRIMARY KEY, gone int, code sales.code, note text, pieces quantity);
+            ALTER TABLE parcels DROP gone;
+            CREATE VIEW coded AS SELECT code, id FROM parcels;
             CREATE TABLE leads (id int PRIMARY KEY, stage stage, pieces quantity, note text);
             CREATE TABLE sales.leads (id int PRIMARY KEY, stage sales.stage, stages sales.stage[], about regclass);
             CREATE TABLE sizes (id int PRIMARY KEY, a timestamp(0), b timestamptz(3), c time(2), d timetz(1), e interval(3), f interval day to second(1),
@@ -84,7 +92,37 @@ class SourceDescriptionIT {
     }
 
     @Test
-    @KnownBug(value = "The catalogs show a column of a domain under the domain's base type", failsWith = "integer|")
+    void theInformationSchemaFollowsAColumnsDomain() {
+        String query = """
+                SELECT table_name, column_name, domain_schema, domain_name, is_nullable, data_type, character_maximum_length
+                FROM information_schema.columns WHERE table_name IN ('parcels', 'coded') ORDER BY table_name, ordinal_position""";
+        for (String change : List.of("SELECT", "ALTER DOMAIN sales.code DROP NOT NULL; ALTER DOMAIN sales.code RENAME TO mark")) {
+            psql(postgres.url("shop"), change).succeeded();
+            String expected = psql(postgres.url("shop"), query).succeeded().out();
+
+            Eventually.until("the columns are " + expected, () -> psql(live(), query).out().equals(expected));
+        }
+        assertThat(psql(ana, "SELECT count(*) FROM tidewater_domains").succeeded().out()).isEqualTo("0\n");
+    }
+
+    @Test
+    void everyCatalogOfTheSourceIsAnsweredOrRefused() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection live = cluster.mirror("live")) {
+            List<String> catalogs = TestCluster.rows(source, """
+                    SELECT oid::regclass FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v') AND relname !~ '^_'""");
+
+            assertThat(catalogs)
+                    .hasSizeGreaterThan(200)
+                    .allMatch(name -> !(Answer.of(live, Probe.of("SELECT FROM " + name + " LIMIT 0")) instanceof Answer.Failure failure)
+                            || failure.sqlState().equals("0A000"));
+        }
+        assertThat(psql(live(), "TABLE pg_missing").err()).contains("42P01");
+        assertThat(psql(live(), "TABLE public.pg_timezone_names").err()).contains("42P01");
+    }
+
+    @Test
+    @KnownBug(value = "pg_attribute shows a column of a domain under the domain's base type", failsWith = "integer|")
     void theCatalogsNameAColumnsDomain() {
         theAnswerIsThatOfTheSource("""
                 SELECT format_type(atttypid, atttypmod), domain_name FROM pg_attribute, information_schema.columns

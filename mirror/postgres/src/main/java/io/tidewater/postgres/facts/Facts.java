@@ -27,6 +27,7 @@ public final class Facts {
                 Unhurried.roles(),
                 Unhurried.comments(),
                 Unhurried.foreignKeys(),
+                Unhurried.domains(),
                 new UsedCollations(links, published),
                 new PredefinedCollations(links, published));
     }

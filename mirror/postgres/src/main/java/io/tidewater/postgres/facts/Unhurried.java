@@ -3,6 +3,7 @@ package io.tidewater.postgres.facts;
 import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.SourceNames;
@@ -84,6 +85,20 @@ final class Unhurried implements Fact {
                     'deferrable', condeferrable, 'deferred', condeferred, 'validated', convalidated) ORDER BY oid)::text AS keys
                   FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0 GROUP BY conrelid)
                 SELECT conrelid::text, keys FROM keys WHERE @mirror@.obstacle(conrelid) IS NULL""");
+    }
+
+    /** Each {@link ColumnDomain} of what is mirrored. The triggers announce nothing when a domain is altered. */
+    static Fact domains() {
+        return new Unhurried(ColumnDomain.TOPIC, """
+                WITH typed AS MATERIALIZED (
+                  SELECT attrelid, array_agg(attnum) AS numbers, array_agg(atttypid) AS types FROM pg_attribute
+                  WHERE attrelid >= 16384 AND atttypid IN (SELECT oid FROM pg_type WHERE typtype = 'd') GROUP BY attrelid)
+                SELECT attrelid::text, (
+                  SELECT coalesce(json_agg(json_build_object('column_id', id, 'namespace', nspname, 'name', typname,
+                    'not_null', typnotnull) ORDER BY id), '[]')::text
+                  FROM unnest(numbers, types) columns(id, type) JOIN pg_type t ON t.oid = type JOIN pg_namespace n ON n.oid = typnamespace
+                  WHERE id NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(attrelid) WHERE NOT allowed))
+                FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)""");
     }
 
     @Override

@@ -84,6 +84,10 @@ public final class RelationNamespace {
             if (found.isEmpty() && path.isUnknown()) {
                 throw Convention.SEARCH_PATH.refusal(Convention.UNKNOWN);
             }
+            if (found.map(List::of).orElseGet(path::withImplicit).stream()
+                    .anyMatch(it -> SystemSchema.INSTANCE.lacks(new QualifiedName(it, name)))) {
+                throw PgException.unsupported("the catalog " + name);
+            }
             return found.flatMap(it -> namespace.find(new QualifiedName(it, name)));
         }
 

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +42,25 @@ final class SystemSchema {
     private final Map<QualifiedName, Map<String, String>> defaults = new HashMap<>();
     private final Map<Relation.View, List<Relation.Attribute>> viewColumns = new ConcurrentHashMap<>();
     private final ListMultimap<String, CatalogFunction> functions = ArrayListMultimap.create();
+    private final Set<String> ofPostgres = Set.copyOf(read("postgres_catalogs.txt").lines().toList());
 
     private SystemSchema() {
         for (String file : Iterables.concat(SCHEMAS, List.of("absent_objects"))) {
-            try {
-                String script = Resources.toString(Resources.getResource(SystemSchema.class, file + ".sql"), UTF_8);
-                Lexer.split(script).forEach(statement -> define(TokenCursor.of(statement.sql())));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            Lexer.split(read(file + ".sql")).forEach(statement -> define(TokenCursor.of(statement.sql())));
         }
+    }
+
+    private static String read(String file) {
+        try {
+            return Resources.toString(Resources.getResource(SystemSchema.class, file), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether PostgreSQL has a catalog of this name, and the mirror does not. */
+    boolean lacks(QualifiedName name) {
+        return ofPostgres.contains(name.schema() + "." + name.name()) && !relations.containsKey(name);
     }
 
     @Nullable

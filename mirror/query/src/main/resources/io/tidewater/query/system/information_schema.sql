@@ -43,7 +43,8 @@ SELECT
   a.attnum::int4 AS ordinal_position,
   NULL::varchar AS column_default,
   CASE
-    WHEN a.attnotnull THEN 'NO'
+    WHEN a.attnotnull
+    OR d.not_null THEN 'NO'
     ELSE 'YES'
   END::varchar AS is_nullable,
   CASE
@@ -78,8 +79,8 @@ SELECT
     OR t.typname = 'timetz' THEN least(a.atttypmod & 65535, 6)
   END AS datetime_precision,
   co.collname AS collation_name,
-  NULL::name AS domain_schema,
-  NULL::name AS domain_name,
+  d.domain_schema,
+  d.domain_name,
   current_database() AS udt_catalog,
   tn.nspname AS udt_schema,
   t.typname AS udt_name,
@@ -95,6 +96,8 @@ FROM
   JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
   JOIN pg_catalog.pg_namespace tn ON tn.oid = t.typnamespace
   LEFT JOIN pg_catalog.pg_collation co ON co.oid = nullif(a.attcollation, 100)
+  LEFT JOIN pg_catalog.tidewater_domains d ON d.relation = a.attrelid
+  AND d.number = a.attnum
 WHERE
   c.relkind <> 'i';
 
