@@ -61,8 +61,9 @@ We expected the wrong values in the Java functions, which copy PostgreSQL by han
 | 250,000, at `743c6ad` | 203,869 | 10,091 | 35,448 | 590 | 1 | 1 |
 | 400,000, at `a900d1a`, half in en_US | 327,067 | 15,243 | 56,745 | 945 | 0 | 0 |
 | 450,000, at `c103833`, 250,000 in en_US; time ran out | 367,992 | 17,215 | 63,726 | 1,066 | 0 | 1 |
+| 250,000, at `2506a12`, half in en_US | 204,284 | 9,508 | 35,630 | 577 | 0 | 1 |
 
-Every difference is mended or refused, but for the error of the thirteenth run and those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, and once a stale hashed subplan.
+Every difference is mended or refused, but for those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, and once a stale hashed subplan.
 
 | run | wrong rows of ours | differences in errors only |
 |---|---|---|
@@ -76,7 +77,8 @@ Every difference is mended or refused, but for the error of the thirteenth run a
 | Ninth | A join in a lateral subquery that reads an outer array. | [Since mended](bugs/u4-generated-queries-differ.md), both `22003` where PostgreSQL answers: an unused fallback that overflows `money`, and `lead` of an array that is always null, with a default. |
 | Tenth | Three times, a non-greedy match that ended inside a surrogate pair. | Since mended: `make_timestamptz` gives `22008` for a second that PostgreSQL accepts. |
 | Eleventh | None. | Since mended: we answer `i IN (1::real, 8.25e80)`, whose constant PostgreSQL finds too large for `real`. |
-| Thirteenth | None. | **Still open, with no test:** `XX000`, an internal error of DuckDB's binder, from `scripts/fuzz 1 1799217179029222`. Within `EXISTS`, a recursion joins a `WITH` query that reads the outer row. The cause was not sought. |
+| Thirteenth | None. | [Since refused](bugs/recursion-over-a-nested-correlation.md): `XX000` from DuckDB's binder, where a recursion joins a `WITH` query that reads the outer row. |
+| Fourteenth | [Since refused](bugs/second-dimension-was-null.md): no subscripts for an array's second dimension. | None. |
 
 The eighth run's wrong rows came after three million queries without any. DuckDB's hash join loses rows when an array follows a constant key and some key is null, which bare DuckDB 1.5.6 shows too.
 Arrays are now compared for equality by their sort keys. DuckDB also joins on an outer array that a subquery reads. Our probes and 25,000 queries about arrays found no loss there, and then the ninth run did.

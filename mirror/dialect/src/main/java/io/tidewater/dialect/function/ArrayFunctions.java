@@ -44,7 +44,8 @@ public final class ArrayFunctions {
         table.scalar("#between(E[], int8, int8) E[]")
                 .sql("list_slice($0, CASE WHEN $1 < 1 THEN 1 ELSE $1 END, CASE WHEN $2 < 0 THEN 0 ELSE $2 END)");
         table.scalar("cardinality(E[]) int4").fast("CAST(len($0) AS INTEGER)").java((List<?> array) -> array.size());
-        table.scalar("array_length(E[], int4)").as("CASE WHEN $2 = 1 THEN nullif(cardinality($1), 0) END");
+        // The array is read for any dimension, since that is what refuses one that has several.
+        table.scalar("array_length(E[], int4)").as("nullif(cardinality($1) * ($2 = 1)::int4, 0)");
         table.scalar("array_lower(E[], int4)").as("array_length($1, $2) * 0 + \"#first\"($1)");
         table.scalar("array_upper(E[], int4)").as("array_length($1, $2) - 1 + \"#first\"($1)");
         table.scalar("array_ndims(E[])").as("array_length($1, 1) * 0 + 1");

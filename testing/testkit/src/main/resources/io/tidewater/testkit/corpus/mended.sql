@@ -169,3 +169,6 @@ SELECT generate_series(1, 3) + CASE WHEN a = NULL THEN a END, generate_series(1,
 SELECT generate_series(1, 3) + CASE WHEN a > 2 THEN NULL::int END FROM pairs
 SELECT generate_series(1, 3) + CASE WHEN true THEN a END FROM pairs
 SELECT pg_catalog.varchar(1) 'ab', pg_catalog.numeric(3, 1) '1.25', pg_catalog.bpchar(2) 'abc'
+SELECT array_length(ARRAY[a], b), array_length(ARRAY[a], 1), array_length(ARRAY[a], 2), array_length('{}'::int[], id), array_upper(ARRAY[a, b], id), array_length(ARRAY[a], NULL) FROM pairs
+SELECT array_length(ARRAY[generate_series(1, 2)], 1)
+SELECT array_length(ARRAY[1], generate_series(1, 2))

@@ -53,3 +53,8 @@ SELECT * FROM json_to_record('{"a": "x"}') AS t(a text COLLATE "C")
 SELECT (ARRAY[id])[1][1] FROM pairs
 SELECT id FROM pairs x WHERE EXISTS (WITH w AS (SELECT (SELECT count(*)::int FROM pairs q WHERE q.b <> min(y.a)) AS id, y.a + 7 AS a, x.a AS b FROM pairs y GROUP BY 2) SELECT * FROM (WITH RECURSIVE r(id, a, b) AS (SELECT 0, a, b FROM pairs UNION ALL SELECT r.id + 1, w.a, w.b FROM r LEFT JOIN w ON r.a + 1 = w.b AND w.id = 0 WHERE r.id < 2) SELECT * FROM r WHERE b IS NOT NULL) s)
 SELECT id, (WITH RECURSIVE w AS (SELECT (SELECT count(*)::int FROM pairs q WHERE q.b <> y.a) AS n, x.a FROM pairs y), r(i, n) AS (SELECT 0, 0 UNION ALL SELECT i + 1, w.n FROM r JOIN w ON w.a > i WHERE i < 2) SELECT sum(n) FROM r) FROM pairs x
+SELECT array_length('{{1, 2}}'::text::int[], 2)
+SELECT array_upper(('{{1, ' || id || '}}')::int[], 2) FROM pairs
+SELECT s FROM generate_subscripts(' { {1} } '::text::text[], 2) WITH ORDINALITY s
+SELECT array_lower(('{{1, ' || id || '}}')::int[], 2) FROM pairs
+SELECT array_length(('{{1, ' || id || '}}')::int[], id + 1) FROM pairs
