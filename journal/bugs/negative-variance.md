@@ -9,3 +9,6 @@
 **Fix.** A negative sum of squared distances is zero.
 
 **Test.** A line of `corpus/mended.sql`.
+
+**Tried to break it.** Ten queries on a real cluster and on PostgreSQL 15, over 2,000 to 300,000 values between `5e-324` and `1e-44`, with covariances, regressions, a window and a NaN.
+All agreed, compared as the numbers that a driver reads, with the sign of a zero.

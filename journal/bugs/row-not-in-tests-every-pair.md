@@ -11,3 +11,6 @@
 **Test.** `DifferentialTest.aRowIsLookedUpInASubqueryEvenWhereUnknownCounts`, with a million rows on each side. Before, it had not ended when its run was stopped after 400 s.
 
 **Cost.** The subquery is translated three times, and no longer twice. Rows with a null still meet every row of the other side.
+
+**Tried to break it.** 18 queries on a real cluster and on PostgreSQL 15, with nulls on either side, arrays and rows as fields, correlation, three levels of nesting, an outer join's `ON`, and 20,000 rows a side.
+17 agreed, and one with an aggregate in the row was refused. Time was not measured.

@@ -12,3 +12,8 @@ We also answered sets under `AND`, `OR`, `NOT`, `IS TRUE` and `COALESCE`, and in
 **Tests.** `DifferentialTest.aSetBesideNullMakesAsManyRowsInEveryFunction` draws its calls from `pg_proc` and `pg_operator`, so it checks the list. 97 of its 141 calls failed before. `corpus/mended.sql` and `corpus/errors.sql` have the rest.
 
 **Left.** A parameter that is null cancels no set, which in PostgreSQL depends on the plan. A cancelled set in `WHERE` or `COALESCE`, and a set compared with a subquery, are answered where PostgreSQL rejects them.
+
+**Tried to break it.** 37 queries on a real cluster and on PostgreSQL 15, and 12 more on the translator alone. It broke.
+A `CASE` whose constant conditions lead to null did not cancel the set. That is mended, as is a `COALESCE` of such nulls, with lines of `corpus/mended.sql`.
+**Still open, with no test:** we keep the set's rows where the null is a constant column of a subquery, `VALUES` or `WITH` that PostgreSQL's planner pulls up, or is `(ARRAY[1])[2]`.
+And we cancel the set beside `concat_ws(NULL, a)` or `format(NULL, a)`, where PostgreSQL does not. In all of these the values are null on both sides, and the count of rows differs.

@@ -96,13 +96,19 @@ class SourceDescriptionIT {
         String query = """
                 SELECT table_name, column_name, domain_schema, domain_name, is_nullable, data_type, character_maximum_length
                 FROM information_schema.columns WHERE table_name IN ('parcels', 'coded') ORDER BY table_name, ordinal_position""";
-        for (String change : List.of("SELECT", "ALTER DOMAIN sales.code DROP NOT NULL; ALTER DOMAIN sales.code RENAME TO mark")) {
+        for (String change :
+                List.of("SELECT", "ALTER DOMAIN sales.code DROP NOT NULL; ALTER DOMAIN sales.code RENAME TO mark")) {
             psql(postgres.url("shop"), change).succeeded();
             String expected = psql(postgres.url("shop"), query).succeeded().out();
 
-            Eventually.until("the columns are " + expected, () -> psql(live(), query).out().equals(expected));
+            Eventually.until(
+                    "the columns are " + expected,
+                    () -> psql(live(), query).out().equals(expected));
         }
-        assertThat(psql(ana, "SELECT count(*) FROM tidewater_domains").succeeded().out()).isEqualTo("0\n");
+        assertThat(psql(ana, "SELECT count(*) FROM tidewater_domains")
+                        .succeeded()
+                        .out())
+                .isEqualTo("0\n");
     }
 
     @Test
@@ -114,7 +120,8 @@ class SourceDescriptionIT {
 
             assertThat(catalogs)
                     .hasSizeGreaterThan(200)
-                    .allMatch(name -> !(Answer.of(live, Probe.of("SELECT FROM " + name + " LIMIT 0")) instanceof Answer.Failure failure)
+                    .allMatch(name -> !(Answer.of(live, Probe.of("SELECT FROM " + name + " LIMIT 0"))
+                                    instanceof Answer.Failure failure)
                             || failure.sqlState().equals("0A000"));
         }
         assertThat(psql(live(), "TABLE pg_missing").err()).contains("42P01");

@@ -42,7 +42,8 @@ final class SystemSchema {
     private final Map<QualifiedName, Map<String, String>> defaults = new HashMap<>();
     private final Map<Relation.View, List<Relation.Attribute>> viewColumns = new ConcurrentHashMap<>();
     private final ListMultimap<String, CatalogFunction> functions = ArrayListMultimap.create();
-    private final Set<String> ofPostgres = Set.copyOf(read("postgres_catalogs.txt").lines().toList());
+    private final Set<String> ofPostgres =
+            Set.copyOf(read("postgres_catalogs.txt").lines().toList());
 
     private SystemSchema() {
         for (String file : Iterables.concat(SCHEMAS, List.of("absent_objects"))) {
