@@ -11,6 +11,7 @@
 Subqueries that do not depend on the round are materialized once, so that every round meets the same rows.
 
 **Tests.** `SessionStepsTest.aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery`. Its first form was the known bug's test. `corpus/mended.sql` has 19 recursions that end, some of which must not run in rounds.
+Generated recursions end by a `WHERE`, so a trial build used rounds regardless of that, of a `LIMIT` and of a join. 20,000 relational queries showed no difference on it. How many ran in rounds was not counted.
 
 **Cost.** Such a query reads its joined tables again in each round. That includes a walk down a hierarchy, which has no `WHERE` either. One with about 1,000 rounds over a small table took 4 s on an overloaded machine.
 
