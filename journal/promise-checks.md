@@ -82,3 +82,30 @@ The review found nothing more in schema grants, `SafeToShow`, `SharedWaits`, the
 - A stuck upload, a kill that is timed to a snapshot's install, wide values and crowds, and a restore of PostgreSQL.
 - An upgrade under traffic, or from 0.2.0.
 - Spark, the load balancer, `pg_dump`, `postgres_fdw`, deaths of the worker, and decoding on a standby.
+
+## The second check
+
+Three models that wrote none of the code tested `a900d1aa`, which has the first fixes: one the core, one the clients and connectors, and one the operator's tools. The load was 100 to 300, so no target in seconds was judged.
+The recorder `fast` has fixed transactions, so that every answer is checked at thousands of commits a second, and calls the store directly too. The two recorders of the built-in source found all 16 faults that were planted in their records.
+
+| checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|
+| `built-in` | 4101 | 10: a wipe, cuts, clock jumps, pauses | 59,290 | 33,457 | **Failed** on [`42P05`](bugs/failed-prepare-stays.md). All else held. |
+| `built-in`, a backlog of 12 MB | 4102 | 15: kills, stuck uploads, cuts, a wipe | 41,607 | 22,669 | **Failed** in the same way. |
+| `built-in`, four query nodes | 4103 | 13: kills, pauses, cuts, indexes | 37,582 | 31,288 | **Failed** in the same way. |
+| `fast` | 4301 | 13: stuck uploads, kills in a snapshot's install, a replaced node that lives on, an old disk | 129,303 | 22,106 | Held. |
+| `fast`, five source nodes | 4302 | | | | Did not start: the source has one or three. |
+| `fast`, five store voters | 4302 | 15: two voters at once, old disks, wipes | 55,137 | 21,615 | Held. 24 reads of a long feed got `72000` or `57014`, and were not timed. |
+| `fast`, up to 3,615 commits/s | 4303 | 10: kills, wipes, cuts | 337,716 | 20,162 | Held. |
+| `fast`, at both bounds, values of 300 kB, 200 more readers | 4304 | 13: kills in snapshots' installs, replaced nodes, a lost store | 48,897 | 37,787 | Held, through 14,268 refusals. |
+| `postgres` on 18, two capture nodes | 4201 | 11, beside 67 migrations | 7,128 | 6,302 | Held. |
+| `postgres` on 15, slow copies | 4202 | 11, beside 104 migrations | 7,692 | 2,781 | Held. |
+| `postgres` on 18, with a standby | 4203 | 7, beside 49 migrations | 5,972 | 3,500 | Held. |
+| `postgres` on 18, ids near wraparound | 4204 | 4 failovers, 3 restores, 3 kills | 5,310 | 5,294 | Held. |
+| `chaos` | 4401 | 10: power losses, full and old disks | 8,805 | 9,538 | Held. |
+| The leader's large packets to the store are lost | | Twice | | | **Failed**: [the lead stayed](bugs/leader-with-stuck-uploads.md). |
+| Large values and DDL, with a checker of its own | 1, 2, 4 | 9 | 5,700 | 5,600 | No wrong read. Seed 2 fell 4 minutes behind 4.3 GB of log, and its last comparison timed out. |
+| Upgrades under traffic from 0.2.0 and 0.3.0, both sources | | | 162,000 | 20,000 | No wrong read. One of the four runs ended before `verify`, by a mistake in its script. |
+| Restores of PostgreSQL, the bucket and nodes' folders | | | | | Five bugs. |
+
+The testers found 14 bugs or groups of bugs in all. Those who then tried to break each fix found more, and each file in [bugs](bugs) says who found it.

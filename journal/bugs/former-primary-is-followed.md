@@ -27,3 +27,4 @@
 - The bookmark has a new field.
 
 **Open.** A former primary passes for a restore if it is the only primary that answers, and either has lost the slot or was left under 0.3.0 or for a server with the same timeline number.
+Without the slot it is what a base backup of that server is, which must be followed; only an operator's word could tell them apart. `HistoryTest.norIsOneThatHasLostTheSlot` is marked as a known bug.

@@ -10,6 +10,7 @@ import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -247,6 +248,35 @@ class HistoryTest {
         rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
         Eventually.until("the operator's choice is copied", () -> rig.history() != history);
         rig.assertMirrored();
+    }
+
+    @Test
+    @KnownBug(value = "A former primary without the slot passes for a restore", failsWith = "the successor's commits")
+    void norIsOneThatHasLostTheSlot() throws Exception {
+        TestPostgres successor = standby(false);
+        long first = rig.history();
+        rig.stopCapture();
+        Eventually.until(
+                "the slot is free",
+                () -> !holds("active FROM pg_replication_slots WHERE slot_name = '%s'".formatted(mirror)));
+        rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
+        primary.stop();
+        successor.promote();
+        rig.moveTo(successor);
+        rig.sql("INSERT INTO t VALUES (-1, 'only on the successor')");
+        rig.startCapture();
+        Eventually.until("the successor is copied", () -> rig.history() != first);
+        List<String> kept = contents(rig.assertMirrored());
+        long second = rig.history();
+        successor.stop();
+        primary.start();
+
+        Eventually.until(
+                "capture has judged it",
+                () -> rig.history() != second || rig.problems().toString().contains("leads to a former primary"));
+        assertThat(contents(rig.published()).equals(kept))
+                .as("the successor's commits stay")
+                .isTrue();
     }
 
     @Test
