@@ -125,16 +125,21 @@ public final class ApplyWorker {
                 .flatMap(duty -> Stream.ofNullable(problems.get(duty)))
                 .filter(Problem::ofStore)
                 .findFirst();
-        leader.headway().beat(state, metered.transfers(), leader.isBusy(), failure.isPresent());
+        leader.headway().beat(state, metered, leader.isBusy(), failure.isPresent());
         // A failure stays on record throughout the next try, which may be long and yet succeed.
         if (failedSinceBeat.getAndSet(false) && leader.headway().shouldGiveWay()) {
-            String reason = "It gave up the lead, and no node has got further since. "
-                    + failure.orElseThrow().text();
-            LOG.warn("Giving up the lead. {}", failure.orElseThrow().text());
-            resignation = Optional.of(new Resignation(
-                    state.applied(), state.compacted(), reason, new Pace(bench.environment(), HEAD_START).restart()));
-            leader.committer().resign();
+            giveWay(leader, state, failure.orElseThrow().text());
+        } else {
+            leader.headway().lastingFailure().ifPresent(cause -> giveWay(leader, state, cause));
         }
+    }
+
+    private void giveWay(CommitterDuties leader, MirrorState state, String cause) {
+        String reason = "It gave up the lead, and no node has got further since. " + cause;
+        LOG.warn("Giving up the lead. {}", cause);
+        resignation = Optional.of(new Resignation(
+                state.applied(), state.compacted(), reason, new Pace(bench.environment(), HEAD_START).restart()));
+        leader.committer().resign();
     }
 
     /** Like a duty, but nothing depends on it, so its failure is no problem of the mirror's. */

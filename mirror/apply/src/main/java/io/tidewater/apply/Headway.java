@@ -1,6 +1,7 @@
 package io.tidewater.apply;
 
 import com.google.common.collect.Comparators;
+import io.tidewater.apply.work.MeteredStore;
 import io.tidewater.base.Environment;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
@@ -21,6 +22,9 @@ final class Headway {
     private long lastTransfers;
     private volatile Duration still = Duration.ZERO;
     private Duration failing = Duration.ZERO;
+    private Duration callsFailing = Duration.ZERO;
+    private Optional<MeteredStore.Failure> lastFailedCall = Optional.empty();
+    private boolean callFailedAgain;
 
     Headway(Environment environment) {
         this.environment = environment;
@@ -33,7 +37,9 @@ final class Headway {
      * @param busy whether there are changes to merge or to apply
      * @param storeFails whether the store has failed the last try at either
      */
-    void beat(MirrorState state, long transfers, boolean busy, boolean storeFails) {
+    void beat(MirrorState state, MeteredStore store, boolean busy, boolean storeFails) {
+        long transfers = store.transfers();
+        Optional<MeteredStore.Failure> failedCall = store.failure();
         long now = environment.nanoTime();
         Duration passed = Comparators.min(LONGEST_BEAT, Duration.ofNanos(now - lastBeatNanos));
         long batches =
@@ -41,6 +47,9 @@ final class Headway {
         boolean advanced = batches != lastBatches;
         still = busy && !advanced && transfers == lastTransfers ? still.plus(passed) : Duration.ZERO;
         failing = storeFails && !advanced ? failing.plus(passed) : Duration.ZERO;
+        callsFailing = busy && !advanced && failedCall.isPresent() ? callsFailing.plus(passed) : Duration.ZERO;
+        callFailedAgain = !failedCall.equals(lastFailedCall);
+        lastFailedCall = failedCall;
         lastBeatNanos = now;
         lastBatches = batches;
         lastTransfers = transfers;
@@ -57,5 +66,12 @@ final class Headway {
     /** Whether another node should try, since its way to the store may be better. */
     boolean shouldGiveWay() {
         return failing.compareTo(FAILURE) >= 0;
+    }
+
+    /** The same by single calls, as a reason. A try whose calls time out fails only after minutes. */
+    Optional<String> lastingFailure() {
+        return lastFailedCall
+                .filter(_ -> callFailedAgain && callsFailing.compareTo(FAILURE) >= 0)
+                .map(call -> "Its reads or uploads keep failing: " + call.message());
     }
 }

@@ -8,14 +8,19 @@ import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.base.Environment;
+import io.tidewater.log.Epoch;
 import io.tidewater.objects.StoreException;
+import io.tidewater.table.metalog.Metalog;
 import io.tidewater.testkit.FaultyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A committer whose heartbeats go on while its work does not. */
 class HeadwayTest {
@@ -100,6 +105,43 @@ class HeadwayTest {
         assertThat(mirror.state().applied().position())
                 .isEqualTo(mirror.batches.last().through());
         assertThat(mirror.worker.report().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CREATE", "GET"})
+    void aCommitterWhoseCallsTimeOutGivesWayBeforeItsRetriesEnd(FaultyStore.Verb failing) {
+        mirror.store.follow((verb, key) -> {
+            if (verb != failing || !(key.startsWith(ObjectNames.TABLES) || key.startsWith(Metalog.OBJECT_PREFIX))) {
+                return FaultyStore.Fault.NONE;
+            }
+            beat(15);
+            return FaultyStore.Fault.REFUSED;
+        });
+        mirror.clock.sleep(mirror.options.interval());
+
+        assertThatThrownBy(() -> mirror.worker.step(Duty.COMPACT_CHANGES)).isInstanceOf(StoreException.class);
+
+        assertThat(mirror.worker.report().problems()).anyMatch(problem -> problem.contains("gave up the lead"));
+    }
+
+    @Test
+    void aLongRoundWhoseCallsFailNowAndThenMayFinish() {
+        var calls = new AtomicInteger();
+        mirror.store.follow((verb, key) -> {
+            if (verb != FaultyStore.Verb.CREATE || !key.startsWith(ObjectNames.TABLES)) {
+                return FaultyStore.Fault.NONE;
+            }
+            beat(65);
+            return calls.getAndIncrement() % 2 == 0 ? FaultyStore.Fault.REFUSED : FaultyStore.Fault.NONE;
+        });
+        Epoch epoch = mirror.state().epoch();
+
+        mirror.round();
+
+        assertThat(calls).hasValueGreaterThan(2);
+        assertThat(mirror.state().epoch()).isEqualTo(epoch);
+        assertThat(mirror.state().applied().position())
+                .isEqualTo(mirror.batches.last().through());
     }
 
     @Test

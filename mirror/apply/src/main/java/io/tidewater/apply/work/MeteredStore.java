@@ -4,15 +4,27 @@ import io.tidewater.apply.commit.ObjectNames;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
 import io.tidewater.table.metalog.Metalog;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Counts the reads and writes of rows that have succeeded, which tells slow work from none. */
+/** Notes how the reads and writes of rows end, which tells slow work from none. */
 public final class MeteredStore implements ObjectStore {
+    /** @param count how many have failed so far, of either kind */
+    public record Failure(long count, String message) {}
+
     private final ObjectStore store;
     private final LongAdder transfers = new LongAdder();
+    private final AtomicLong failures = new AtomicLong();
+    private final AtomicReference<Optional<Failure>> lastRead = new AtomicReference<>(Optional.empty());
+    private final AtomicReference<Optional<Failure>> lastWrite = new AtomicReference<>(Optional.empty());
 
     public MeteredStore(ObjectStore store) {
         this.store = store;
@@ -22,20 +34,27 @@ public final class MeteredStore implements ObjectStore {
         return transfers.sum();
     }
 
+    /** Empty unless the last read or the last write has failed. */
+    public Optional<Failure> failure() {
+        return Stream.concat(lastRead.get().stream(), lastWrite.get().stream())
+                .max(Comparator.comparingLong(Failure::count));
+    }
+
     @Override
     public CreateResult create(String key, byte[] bytes) {
         CreateResult result = store.create(key, bytes);
-        return result instanceof CreateResult.Unknown ? result : counted(key, result);
+        note(key, lastWrite, result instanceof CreateResult.Unknown(StoreException cause) ? Optional.of(cause) : Optional.empty());
+        return result;
     }
 
     @Override
     public Optional<byte[]> get(String key) {
-        return counted(key, store.get(key));
+        return read(key, () -> store.get(key));
     }
 
     @Override
     public Optional<byte[]> get(String key, long offset, int length) {
-        return counted(key, store.get(key, offset, length));
+        return read(key, () -> store.get(key, offset, length));
     }
 
     @Override
@@ -48,10 +67,23 @@ public final class MeteredStore implements ObjectStore {
         store.delete(key);
     }
 
-    private <T> T counted(String key, T result) {
-        if (key.startsWith(ObjectNames.TABLES) || key.startsWith(Metalog.OBJECT_PREFIX)) {
-            transfers.increment();
+    private Optional<byte[]> read(String key, Supplier<Optional<byte[]>> request) {
+        try {
+            Optional<byte[]> bytes = request.get();
+            note(key, lastRead, Optional.empty());
+            return bytes;
+        } catch (StoreException e) {
+            note(key, lastRead, Optional.of(e));
+            throw e;
         }
-        return result;
+    }
+
+    private void note(String key, AtomicReference<Optional<Failure>> last, Optional<StoreException> failure) {
+        if (key.startsWith(ObjectNames.TABLES) || key.startsWith(Metalog.OBJECT_PREFIX)) {
+            last.set(failure.map(e -> new Failure(failures.incrementAndGet(), String.valueOf(e.getMessage()))));
+            if (failure.isEmpty()) {
+                transfers.increment();
+            }
+        }
     }
 }
