@@ -140,7 +140,7 @@ public final class PostgresCaptureNode implements Node {
             problems.addAll(progress.copies());
             if (progress.mirrorRead().compareTo(NOTABLE_SILENCE) > 0) {
                 problems.add(
-                        "All tables have waited %d s while capture reads rows from the mirror, for a partition that comes or goes or a renamed enum label."
+                        "All tables have waited %d s while capture reads rows from the mirror, for a partition that comes or goes, or a renamed table or enum label."
                                 .formatted(progress.mirrorRead().toSeconds()));
             }
             if (progress.streamSilence().compareTo(NOTABLE_STREAM_SILENCE) > 0) {
