@@ -12,3 +12,5 @@ A backup that is copied while nodes run can hold such a checkpoint, since `shape
 **Test.** `LongBuildsTest.aCheckpointOfCommitsThatARestoreLostIsPassedOver`. Without the fix it got the wrong count.
 
 **Cost.** Two more requests to start from a checkpoint. Only the release that wrote a checkpoint reads it, so no format changes for others.
+
+**Tried to break it.** Only by reading, which found nothing. No cluster with a build of over 50M rows was run.

@@ -14,3 +14,6 @@
 That holds for a table that takes its own name back too. A large transaction's rows wait on capture's disk from any rename on. None of this was measured.
 
 **Not chosen.** Only raising `oldest_position` would have left readers wrong who do not look at it.
+
+**Tried to break it.** On a cluster with PostgreSQL 15, 34 transactions renamed a table or a schema beside other work: no key, large values, savepoints, streaming, changes of columns, keys, labels and partitions, and another session's writes.
+Each table, and a copy kept from its feed, equalled the source, also after capture was killed and more rows changed. A swap with 2M rows of 260 bytes held `live` up for at most 5 s at a heap of 512 MB, and was right, as was one with capture killed 1.5 s after it.

@@ -12,3 +12,6 @@
 `aCommitterThatCannotUploadGivesWayAndSaysSo` let a single failure stand for a minute of them, which was this bug. It now fails each second, and asserts the same.
 
 **Cost.** A committer whose tries each hang until their deadline gives way up to one try later.
+
+**Tried to break it.** On a cluster, a committer whose large uploads timed out [took five minutes to give way](committer-gives-way-late.md).
+By reading, the changed `aCommitterThatCannotUploadGivesWayAndSaysSo` is as strict: it keeps every assertion and its 70 s, and requires each try to fail. Neither form had failures that take time, which a new test has.

@@ -11,3 +11,5 @@
 **Test.** `GrantOptionsTest`, which fails without the fix. The case above was run on a cluster before and after.
 
 **Cost.** Query nodes do not know an absent table's schema, so that user's grants of absent tables in other schemas end too.
+
+**Tried to break it.** On a cluster, a schema was revoked while two granted tables were unlogged, one of them moved to another schema. Both came back without their grants, as did a feed. The grants of a table and a view in another schema stayed.

@@ -21,3 +21,5 @@ so it can no longer finish. A copy of it that takes the table lock passes, and i
 
 **Tried to break it.** Two capture nodes were paused in turn under writes, just after an attach. The mirror went on each time, and was right. `broken-leader-keeps-its-place` holds. `paused-capture-keeps-lease` cannot finish; a new copy of it that takes the table lock, and asserts the same, holds.
 Another tester (a model) judged the first test as strict as that check: it holds the same lock on the lease's connection, and a real node must catch up within the same 60 s. Without `idle_in_transaction_session_timeout` it fails on 15 and 18. It only imitates the freeze; a node that was really stopped in a resume also gave way, on 18.
+
+With only the leader's packets of over 1,500 bytes lost on the way to the store, `live` moved again after 27 s, in one run.

@@ -12,3 +12,5 @@ It went on answering, but nothing bounded that, and a node ends at its limit on 
 **Test.** `AdminServerTest`, with half a head and half a body. Both fail without the fix. The case above was run again after it.
 
 **Cost.** None.
+
+**Tried to break it.** 450 clients sent an apply node half a head, half a body or nothing. Its threads rose by 145, `status` stayed healthy, and after 43 s all had been hung up on. TLS was not tried.

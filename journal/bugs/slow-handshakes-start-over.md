@@ -11,3 +11,5 @@
 **Test.** `PeerChannelsTest`, whose relay holds each connection for 5 s. It fails without the fix. Beside a busy loop on their one core, the three store tests all passed with it and all failed without, in one run each.
 
 **Cost.** A node that starts while it is cut off may take some seconds longer to notice that the partition has healed.
+
+**Tried to break it.** A store node and a source node were started while cut off from their groups, for 14 s and for 33 s. Both served within 6.4 s and 2.2 s of the cure. A starved machine was not tried.

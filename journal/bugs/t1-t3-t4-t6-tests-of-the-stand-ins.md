@@ -27,3 +27,6 @@ That looks like starvation, but no log shows it. An earlier series, with Ratis's
 
 **"All nodes serve"** failed again, in three of three tests, with a cold JVM on a third of a core. The cause was [handshakes that started over](slow-handshakes-start-over.md).
 **"Three copies"** did not show again. A wait that ends in vain now prints the nodes' reports.
+
+**That tester's own edits** were read by another (a model), who found them at least as strict. `StoreRecoveryTest` and `TestGroup` only gained checks.
+The test of reaping skips its check of the loser's bytes after an unanswered upload, whose bytes the store rightly keeps. `TestGroup`'s new assertion has no race, since a leadership ends before its append fails.

@@ -11,3 +11,5 @@
 **Test.** `StandstillTest.fallingFurtherBehindIsNoProgress`, which fails when the whole text is compared. On a cluster whose event triggers were disabled, `up` now exits 1 after 207 s.
 
 **Cost.** `up` also gives up on a wait that would have ended later, as for a lock. The nodes run on.
+
+**Tried to break it.** Only by reading. The megabytes of log that PostgreSQL holds also change without progress, and capture reports them near the bound.

@@ -15,3 +15,5 @@
 It goes by the view's having both a join with an alias and a whole row of type `record`, so a view that has the two apart, over a table with an excluded column, cannot be read either.
 
 **Left.** By reading, a view that reaches the column only through one of the source's own functions keeps its text.
+
+**Tried again,** by another tester (a model), on clusters with PostgreSQL 15 and 18. Seventeen views reached an excluded column through joins, subqueries, casts, partitions, inheritance and a materialized view, each made before and after the mirror. None of their literals was in the bucket or `pg_views`, while a control's was.

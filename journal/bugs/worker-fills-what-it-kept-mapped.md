@@ -19,3 +19,5 @@ So the kernel's limit now lies 128 MB beyond the bound, and is pulled in once th
 **Left as it is.** The kernel cannot tell the JVM from DuckDB, so a worker that gets no processor time at the wrong moment can still end. Its open results then fail with an error.
 
 **Options that lost.** A limit on address space would count the 4 GB that each link maps. Not lowering the limit by small steps still let the compiler be refused.
+
+**Tried to break it.** On a cluster, eight runaways ran beside a cursor on a join, up to three at once. Each got `53200`, joins between them were right, and the cursor gave all its 2M rows.

@@ -43,7 +43,10 @@ public final class MeteredStore implements ObjectStore {
     @Override
     public CreateResult create(String key, byte[] bytes) {
         CreateResult result = store.create(key, bytes);
-        note(key, lastWrite, result instanceof CreateResult.Unknown(StoreException cause) ? Optional.of(cause) : Optional.empty());
+        note(
+                key,
+                lastWrite,
+                result instanceof CreateResult.Unknown(StoreException cause) ? Optional.of(cause) : Optional.empty());
         return result;
     }
 

@@ -1,0 +1,14 @@
+# A committer whose uploads time out kept the lead for five minutes
+
+**Found by** a tester (a model) who read the fix of [S5](s5-stuck-upload-hangs-apply.md). In 0.3.0 it never gave way.
+
+**How it showed.** The committer's packets to the store were lost if they had over 1,500 bytes, while a standby reached the store. It gave up the lead after about 290 s, where the manual says a minute. `applied` stood still, and `status` said why.
+
+**Cause.** Only a whole try counted as a failure. Six calls that time out make one try of 80 to 90 s, and the first retry cleared the record, so it took three.
+
+**Fix.** `MeteredStore` notes whether the last read and the last write of a data file failed. The committer also gives way once either has stayed so for a minute while changes waited, and another call fails.
+
+**Test.** `HeadwayTest.aCommitterWhoseCallsTimeOutGivesWayBeforeItsRetriesEnd`, for reads and writes, which fails without the fix. `aLongRoundWhoseCallsFailNowAndThenMayFinish` guards against giving way too soon.
+In the case above, `applied` was then at most 81 s old. With all of the committer's packets lost, it was 6 s.
+
+**Cost.** A small upload that gets through starts that minute again. If they keep doing so, only whole tries count, as before.
