@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Notes how the reads and writes of rows end, which tells slow work from none. */
 public final class MeteredStore implements ObjectStore {
@@ -23,8 +24,8 @@ public final class MeteredStore implements ObjectStore {
     private final ObjectStore store;
     private final LongAdder transfers = new LongAdder();
     private final AtomicLong failures = new AtomicLong();
-    private final AtomicReference<Optional<Failure>> lastRead = new AtomicReference<>(Optional.empty());
-    private final AtomicReference<Optional<Failure>> lastWrite = new AtomicReference<>(Optional.empty());
+    private final AtomicReference<@Nullable Failure> lastRead = new AtomicReference<>();
+    private final AtomicReference<@Nullable Failure> lastWrite = new AtomicReference<>();
 
     public MeteredStore(ObjectStore store) {
         this.store = store;
@@ -36,7 +37,7 @@ public final class MeteredStore implements ObjectStore {
 
     /** Empty unless the last read or the last write has failed. */
     public Optional<Failure> failure() {
-        return Stream.concat(lastRead.get().stream(), lastWrite.get().stream())
+        return Stream.concat(Stream.ofNullable(lastRead.get()), Stream.ofNullable(lastWrite.get()))
                 .max(Comparator.comparingLong(Failure::count));
     }
 
@@ -81,9 +82,10 @@ public final class MeteredStore implements ObjectStore {
         }
     }
 
-    private void note(String key, AtomicReference<Optional<Failure>> last, Optional<StoreException> failure) {
+    private void note(String key, AtomicReference<@Nullable Failure> last, Optional<StoreException> failure) {
         if (key.startsWith(ObjectNames.TABLES) || key.startsWith(Metalog.OBJECT_PREFIX)) {
-            last.set(failure.map(e -> new Failure(failures.incrementAndGet(), String.valueOf(e.getMessage()))));
+            last.set(failure.map(e -> new Failure(failures.incrementAndGet(), String.valueOf(e.getMessage())))
+                    .orElse(null));
             if (failure.isEmpty()) {
                 transfers.increment();
             }
