@@ -28,3 +28,6 @@
 
 **Open.** A former primary passes for a restore if it is the only primary that answers, and either has lost the slot or was left under 0.3.0 or for a server with the same timeline number.
 Without the slot it is what a base backup of that server is, which must be followed; only an operator's word could tell them apart. `HistoryTest.norIsOneThatHasLostTheSlot` is marked as a known bug.
+
+**Tried to break it.** On PostgreSQL 15 and 18 with two hosts in the URL: a restart, a crash, a crash while the standby hung, a switchover and back, a restore of a backup from the first timeline, its restart, and a recovery that reused a timeline's number.
+The mirror matched the source after each. Only the restores and the first switchover on 15, which has no slot on the standby, caused a new copy. Beside the hanging standby, capture once took 18 s to go on. `pg_upgrade` was not tried.

@@ -6,13 +6,16 @@
 
 **Cause.** PostgreSQL casts the stored values and does not evaluate the expression again. Before version 18 the log lacks them, so the mirror computes the column, under its new type. The catalog keeps no trace of the change.
 
-**Fix.** Each piece of a copy has the source compare such columns with their expressions (`GenerationCheck`), and one that differs gets `0A000`. Only the table's owner parses and runs the expression.
+**Fix.** A copy first has the source compare such columns with their expressions (`GenerationCheck`), and one that differs gets `0A000`. Only the table's owner parses and runs the expression.
 A change of type that may round otherwise marks the column as unchecked in the same commit. It gets `55000` until a pass over the table has judged it. The rest of the table stays readable, and the feed gets no rows.
 A mirrored table with a differing column is read again when it is attached as a partition.
 
 **Tests.** `RetypedGeneratedColumnsTest` and the case `generated-columns.sql`.
 
-**Cost.** Before version 18, a copy scans each piece once more for each stored generated column. A longer `varchar` needs a pass too, since the shorter one cut off spaces. So does each such column after an upgrade from 0.3.0.
+**Cost.** Before version 18, a copy scans the table once more for each stored generated column. A longer `varchar` needs a pass too, since the shorter one cut off spaces. So does each such column after an upgrade from 0.3.0.
 Tables have the new attribute `generated_doubts`.
 
-**Left.** The pieces have a snapshot each. If updates moved every differing row to a page that was already read, the pass would miss them. `verify` and the audit do not compare these columns.
+**Left.** `verify` and the audit do not compare these columns.
+
+**Tried to break it.** On PostgreSQL 15, a rolling upgrade from 0.3.0 under updates judged tables with a key, without one and with partitions rightly, and refused none of 11 sound columns of other types.
+A row that an update moved during the copy [escaped the check](moved-row-escapes-generated-check.md).

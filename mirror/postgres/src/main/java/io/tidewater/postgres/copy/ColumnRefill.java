@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 /**
  * Reads a table with a key again, for the columns that await a {@link io.tidewater.table.schema.Refill}, and passes each
  * row as an update. The mirror has every key, so the stream goes on as ever. A row that it changes is right from then on,
- * and any other stays on its page until a piece brings it. If only generated columns await a check, the pieces are empty.
+ * and any other stays on its page until a piece brings it. If only generated columns await a check, it reads nothing more.
  */
 final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
     private static final int FILTER_MASK = (1 << 24) - 1;
@@ -73,6 +73,9 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
 
     @Override
     Outcome step(MirroredTable now, long streamedThrough, int piecesAhead) {
+        if (now.lastAwaitedRefill() == 0) {
+            return Outcome.DONE;
+        }
         follow(now);
         if (sweep == null) {
             sweep = new Sweep(workshop, now.source(), next, workshop.pagesPerPiece, false);
@@ -80,11 +83,10 @@ final class ColumnRefill extends TableCopy implements MirrorWriter.Watcher {
         if (sweep.surveyed().isEmpty()) {
             return Outcome.IDLE;
         }
-        sweep.readAhead(piecesAhead, this::nextPieceNumber, (visit, piece, _) -> {
-            if (now.lastAwaitedRefill() > 0) {
-                new TableReader(now).read(visit, piece.range.condition(), piece::add);
-            }
-        });
+        sweep.readAhead(
+                piecesAhead,
+                this::nextPieceNumber,
+                (visit, piece, _) -> new TableReader(now).read(visit, piece.range.condition(), piece::add));
         try (Piece piece = sweep.poll(streamedThrough)) {
             if (piece != null) {
                 give(piece);

@@ -101,10 +101,6 @@ final class KeyedCopy extends TableCopy {
         return copy;
     }
 
-    private static Set<Long> groupOf(MirroredTable table) {
-        return table.lacking().isEmpty() ? Set.of() : table.lacking().getFirst();
-    }
-
     @Override
     boolean suits(MirroredTable now) {
         return group.equals(groupOf(now));

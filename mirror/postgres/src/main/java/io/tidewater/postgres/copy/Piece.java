@@ -26,6 +26,9 @@ final class Piece implements AutoCloseable {
     final PageRange range;
     final SourceSnapshot snapshot;
 
+    /** How far the stream must have come before it is given out. */
+    long due;
+
     /** Rows that were counted instead of read. */
     long counted;
 
@@ -47,6 +50,7 @@ final class Piece implements AutoCloseable {
         this.number = number;
         this.range = range;
         this.snapshot = snapshot;
+        this.due = snapshot.endOfLog();
         this.overflow = new Spool(file);
     }
 

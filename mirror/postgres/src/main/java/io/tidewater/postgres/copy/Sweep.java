@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidewater.postgres.read.GenerationCheck;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
@@ -129,7 +128,6 @@ final class Sweep implements AutoCloseable {
                                 workshop.newFile());
                         try {
                             filler.fill(visit, piece, isLast);
-                            piece.differing = GenerationCheck.differing(visit, table, range);
                         } catch (RuntimeException e) {
                             piece.close();
                             throw e;
@@ -150,7 +148,7 @@ final class Sweep implements AutoCloseable {
             return null;
         }
         Piece piece = resultOf(ahead.element());
-        if (streamedThrough < piece.snapshot.endOfLog()
+        if (streamedThrough < piece.due
                 || (piece.rows() > 0 && !workshop.rowsPerSecond.tryAcquire(piece.rows()))) {
             return null;
         }

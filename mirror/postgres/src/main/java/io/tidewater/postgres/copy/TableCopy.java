@@ -46,6 +46,9 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
     @Nullable
     Sweep sweep;
 
+    /** Null once it has ended. */
+    private @Nullable GenerationSweep check = new GenerationSweep(this);
+
     private int pieces;
 
     TableCopy(Workshop workshop, int id) {
@@ -61,6 +64,23 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
      * @param piecesAhead how many may be read before their turn
      */
     abstract Outcome step(MirroredTable table, long streamedThrough, int piecesAhead);
+
+    /** Takes a {@link #step}, once the table's generated columns have been checked. */
+    final Outcome checkOrStep(MirroredTable table, long streamedThrough, int piecesAhead) {
+        if (check != null && !isLoading()) {
+            Outcome outcome = check.step(table, streamedThrough, piecesAhead, differing::add);
+            if (outcome != Outcome.DONE) {
+                return outcome;
+            }
+            check = null;
+        }
+        return step(table, streamedThrough, piecesAhead);
+    }
+
+    /** The attached leaves that are copied next, or none if the whole table is. */
+    static Set<Long> groupOf(MirroredTable table) {
+        return table.lacking().isEmpty() ? Set.of() : table.lacking().getFirst();
+    }
 
     abstract CopyProgress progress();
 
@@ -89,6 +109,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     final void goOnFrom(CopyProgress progress) {
         next = new Sweep.Place(progress.leaf(), progress.file(), progress.page());
+        check = next.equals(Sweep.Place.START) ? check : null;
         rows = progress.rows();
         started = true;
     }
@@ -110,7 +131,6 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     final void passed(Piece piece) {
         next = Sweep.Place.after(piece.range);
-        differing.addAll(piece.differing);
         workshop.copiedRows.add(piece.rows());
     }
 

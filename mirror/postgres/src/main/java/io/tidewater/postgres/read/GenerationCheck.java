@@ -19,11 +19,10 @@ public final class GenerationCheck {
 
     private GenerationCheck() {}
 
-    /** Those that differ in some row of the range. A leaf's last range takes in the pages that updates have added. */
+    /** Those that differ in some row of the range. */
     public static List<GeneratedColumn> differing(OwnerSession.Visit visit, SourceTable table, PageRange range) {
-        String condition = range.end() < range.leaf().pages() ? range.condition() : range.onward();
         return StoredGenerations.of(table).stream()
-                .filter(column -> differs(visit, table, column, condition))
+                .filter(column -> differs(visit, table, column, range.condition()))
                 .toList();
     }
 

@@ -12,9 +12,4 @@ public record PageRange(Leaf leaf, long first, long end) {
     public String condition() {
         return "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(first, end);
     }
-
-    /** The same condition without its end. */
-    String onward() {
-        return "ctid >= '(%d,0)'".formatted(first);
-    }
 }
