@@ -15,3 +15,6 @@ In `SQL_ASCII`, the functions that go by characters get a text with one characte
 **Cost.** None in UTF-8. Elsewhere these functions run in Java, and in `SQL_ASCII` a `LIKE` whose pattern has `_` or is no constant skips no rows by its prefix. The manual lists the new refusals.
 
 **Left.** A `bytea` or `name` parameter that is sent as text with characters beyond ASCII is still read as UTF-8. `EUC_JIS_2004` has a few characters that are two in Unicode, and they count as two.
+
+**Tried to break it.** 165 expressions on five texts were put to source and mirror, in `SQL_ASCII` on PostgreSQL 15 and `WIN1252` on 18. Three kinds gave another value without an error.
+[Octal escapes in regular expressions](octal-escape-in-a-regular-expression.md) were wrong in any encoding. The order of keys in a built `jsonb` and byte escapes in `E''` still go by UTF-8, and are known issues with tests in `OtherEncodingIT`.

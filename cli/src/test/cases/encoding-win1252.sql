@@ -21,3 +21,6 @@ SELECT relname FROM pg_class WHERE relname ~ '^(people)$';
 SELECT id FROM people WHERE name LIKE chr(128) || '%' OR name ~ '[à-ÿ]' ORDER BY id;
 SELECT id FROM people WHERE name ~ '[Š-Ž]' ORDER BY id; -- or 0A000
 SELECT chr(256);
+SELECT id FROM people WHERE name ~ '\200' ORDER BY id; -- or 0A000
+SELECT id FROM people WHERE name ~ '\115' ORDER BY id; -- or 0A000
+SELECT id FROM people WHERE name ~ '(l)\1e' ORDER BY id;

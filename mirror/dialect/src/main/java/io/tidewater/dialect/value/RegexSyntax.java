@@ -26,6 +26,7 @@ final class RegexSyntax {
     private static final Pattern GROUP = Pattern.compile("\\((?:\\?(?:[:=!]|<[=!]))?");
     private static final Pattern CHOICE_OF_WORDS =
             Pattern.compile("(?<!\\\\)\\((?:\\?:)?((?:[\\w|&/ ,;:=#@-]|\\\\[.?]|(?<=\\|)\\$(?=\\)))+)\\)");
+    private static final Pattern DIGIT = Pattern.compile("\\d");
     private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
 
     private static final Pattern CAPTURE = Pattern.compile("(?<!\\\\)\\((?!\\?)");
@@ -317,6 +318,9 @@ final class RegexSyntax {
 
     /** Java forgets a repetition that matched nothing, and may divide a text among the others in another way. */
     private String backReference(int digit) {
+        if (accept(DIGIT) != null) {
+            throw PgException.unsupported("an octal escape or a back reference past \\9 in a regular expression");
+        }
         if (repeatsVaryingGroup) {
             throw PgException.unsupported("a back reference after a group that repeats and whose length varies");
         }
