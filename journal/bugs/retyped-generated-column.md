@@ -18,4 +18,4 @@ Tables have the new attribute `generated_doubts`.
 **Left.** `verify` and the audit do not compare these columns.
 
 **Tried to break it.** On PostgreSQL 15, a rolling upgrade from 0.3.0 under updates judged tables with a key, without one and with partitions rightly, and refused none of 11 sound columns of other types.
-A row that an update moved during the copy [escaped the check](moved-row-escapes-generated-check.md).
+Killing capture and restarting PostgreSQL during a pass changed no verdict. A row that an update moved during the copy [escaped the check](moved-row-escapes-generated-check.md).

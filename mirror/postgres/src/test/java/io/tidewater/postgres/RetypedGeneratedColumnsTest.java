@@ -71,19 +71,19 @@ class RetypedGeneratedColumnsTest extends OnEachVersion {
     @Test
     void aRowThatMovesToAPageAlreadyReadIsComparedToo() {
         rig.set("source.copy_rate", "800"); // Each piece is a page.
-        rig.sql(
-                """
+        rig.sql("""
                 CREATE TABLE t (id int PRIMARY KEY, price numeric(10, 2), note text,
                   tax numeric(10, 2) GENERATED ALWAYS AS (price * 0.0825) STORED);
                 INSERT INTO t SELECT g, CASE g WHEN 390 THEN 19.99 ELSE 400 END, repeat('x', 1900) FROM generate_series(1, 400) g;
-                ALTER TABLE t ALTER tax TYPE numeric(12, 4); DELETE FROM t WHERE id <= 4""",
-                "VACUUM (INDEX_CLEANUP ON) t");
+                ALTER TABLE t ALTER tax TYPE numeric(12, 4); DELETE FROM t WHERE id <= 4""", "VACUUM (INDEX_CLEANUP ON) t");
         CopyGate gate = rig.holdCopy("t", 30);
         rig.install();
         rig.startCapture();
-        Eventually.until("a piece is held", () -> !rig.query(
-                        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'")
-                .isEmpty());
+        Eventually.until(
+                "a piece is held",
+                () -> !rig.query(
+                                "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'")
+                        .isEmpty());
 
         rig.sql("UPDATE t SET note = repeat('y', 1900) WHERE id = 390");
         assertThat(rig.query("SELECT id FROM t WHERE ctid < '(1,0)'")).containsExactly("390");

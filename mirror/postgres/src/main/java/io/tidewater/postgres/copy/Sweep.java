@@ -148,8 +148,7 @@ final class Sweep implements AutoCloseable {
             return null;
         }
         Piece piece = resultOf(ahead.element());
-        if (streamedThrough < piece.due
-                || (piece.rows() > 0 && !workshop.rowsPerSecond.tryAcquire(piece.rows()))) {
+        if (streamedThrough < piece.due || (piece.rows() > 0 && !workshop.rowsPerSecond.tryAcquire(piece.rows()))) {
             return null;
         }
         pagesLeft -= piece.range.pages();
