@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -249,6 +250,27 @@ class DifferentialTest {
                 .toList();
 
         assertThat(compare("sets", queries, "UTC", 0).same()).isGreaterThan(110);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT generate_series(1, 3) + x FROM (SELECT NULL::int AS x) s",
+                "SELECT generate_series(1, 3) + x FROM (VALUES (NULL::int)) s(x)",
+                "WITH s AS (SELECT NULL::int AS x) SELECT generate_series(1, 3) + x FROM s",
+                "SELECT generate_series(1, 3) + (ARRAY[1])[2]",
+                "SELECT generate_series(1, 3) + CASE WHEN false AND a > 1 THEN a END FROM pairs",
+                "SELECT generate_series(1, 3) || concat_ws(NULL, a) FROM pairs",
+                "SELECT generate_series(1, 3) || format(NULL, a) FROM pairs"
+            })
+    @KnownBug(
+            value = "A set beside a null that is not a plain constant gives another number of rows",
+            failsWith = "the number of rows")
+    void aSetBesideAnIndirectNullMakesAsManyRows(String query) {
+        var theirs = (Answer.Table) Answer.of(postgres, Probe.of(query));
+        var ours = (Answer.Table) mirror.answer(Probe.of(query), ZoneOffset.UTC);
+
+        assertThat(ours.rows().size()).as("the number of rows").isEqualTo(theirs.rows().size());
     }
 
     /** Testing each pair of rows would outlast the test's limit. */

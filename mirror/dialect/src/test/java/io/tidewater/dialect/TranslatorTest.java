@@ -52,6 +52,21 @@ class TranslatorTest {
         assertThat(sql).contains("'it''s $1'").doesNotContain("odd", "secret", "note");
     }
 
+    /** A query in rounds reads its tables again in each, so only a recursion that nothing in its term ends may have one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT i + 1 FROM r                    | true
+            SELECT i + 1 FROM r WHERE i < 9        | false
+            SELECT id FROM r JOIN b ON owner = i   | false
+            SELECT generate_series(1, i - 1) FROM r | false
+            """)
+    void aLimitedQueryRunsInRoundsOnlyIfItsRecursionHasNoBound(String term, boolean inRounds) {
+        String sql = translate("WITH RECURSIVE r(i) AS (SELECT 5::int8 UNION ALL " + term
+                        + ") SELECT note FROM r JOIN a ON id = i LIMIT 100")
+                .sql();
+        assertThat(sql.contains("answer IS NOT NULL")).as(sql).isEqualTo(inRounds);
+    }
+
     @Test
     void parametersTakeTheirTypesFromTheirFirstUse() {
         Translation translation =

@@ -2,6 +2,7 @@ package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.type.SqlType;
@@ -12,8 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * Finds the queries that must run within the rounds of the recursion that they read. The engine's joins wait for more
- * rows or for all, so a LIMIT behind one would never stop a recursion without an end. One that has a WHERE is taken
- * to end, since a query in rounds reads its tables again in each.
+ * rows or for all, so a LIMIT behind one would never stop a recursion without an end. One that can drop a row, by a
+ * WHERE, a join or an empty set, is taken to end, since a query in rounds reads its tables again in each.
  */
 final class Rounds {
     private Rounds() {}
@@ -59,9 +60,12 @@ final class Rounds {
     private static boolean hasNoBound(CommonTable recursion) {
         List<Plan> steps = new ArrayList<>();
         ((Plan.Combination) recursion.plan()).right().walk(steps::add);
-        return steps.stream()
-                .noneMatch(step ->
-                        step instanceof Plan.Select select && !select.where().isEmpty());
+        return steps.stream().noneMatch(Rounds::canDropRows);
+    }
+
+    private static boolean canDropRows(Plan step) {
+        return step instanceof Plan.Join
+                || (step instanceof Plan.Select select && (!select.where().isEmpty() || has(select, Core::returnsSet)));
     }
 
     private static boolean has(Plan.Select select, Predicate<Expr> test) {

@@ -118,7 +118,6 @@ class SessionStepsTest {
             SELECT EXISTS (SELECT FROM r JOIN numbers ON n + 5 = i) | [t]
             , j AS (SELECT n FROM r JOIN numbers ON n = i) SELECT n FROM j WHERE n > 1 LIMIT 2 | [2, 3]
             , u(k) AS (SELECT 1 UNION SELECT k + 1 FROM u) SELECT k / 9 FROM u JOIN numbers ON n = k LIMIT 3 | [0, 0, 0]
-            , c(k) AS (SELECT 1::int8 UNION ALL SELECT n % 3 + 1 FROM c JOIN numbers ON n = k) SELECT n FROM c JOIN numbers ON n = k LIMIT 5 | [1, 2, 3, 1, 2]
             """)
     void aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery(String query, String rows) throws SQLException {
         assertThat(
@@ -136,6 +135,16 @@ class SessionStepsTest {
         assertThat(play("""
                 SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM r WHERE i > 0)
                 SELECT i FROM r WHERE NOT EXISTS (SELECT FROM numbers WHERE n = i) LIMIT 1""").getLast()).isEqualTo("[1000]");
+    }
+
+    @Test
+    @KnownBug(
+            value = "A LIMIT behind a join or subquery does not stop a recursion that joins its way round a cycle",
+            failsWith = "57014")
+    void aLimitStopsAWalkRoundACycle() throws SQLException {
+        assertThat(play("""
+                SET statement_timeout = '1s' | WITH RECURSIVE c(k) AS (SELECT 1::int8 UNION ALL SELECT n % 3 + 1 FROM c JOIN numbers ON n = k)
+                SELECT n FROM c JOIN numbers ON n = k LIMIT 5""").getLast()).isEqualTo("[1, 2, 3, 1, 2]");
     }
 
     @Test

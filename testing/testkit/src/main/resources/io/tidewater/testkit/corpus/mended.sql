@@ -172,3 +172,21 @@ SELECT pg_catalog.varchar(1) 'ab', pg_catalog.numeric(3, 1) '1.25', pg_catalog.b
 SELECT array_length(ARRAY[a], b), array_length(ARRAY[a], 1), array_length(ARRAY[a], 2), array_length('{}'::int[], id), array_upper(ARRAY[a, b], id), array_length(ARRAY[a], NULL) FROM pairs
 SELECT array_length(ARRAY[generate_series(1, 2)], 1)
 SELECT array_length(ARRAY[1], generate_series(1, 2))
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, a FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, id FROM r RIGHT JOIN pairs ON id = i + 3 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, id FROM r FULL JOIN pairs ON id = i + 3 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, id FROM pairs LEFT JOIN r ON id = i + 3 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, id FROM pairs RIGHT JOIN r ON id = i + 3 LIMIT 9223372036854775807 OFFSET 0
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, count(*) OVER () FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT DISTINCT a FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT count(*) FROM r JOIN pairs ON id = i LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT r.i, s.i FROM r JOIN r s ON r.i = s.i + 1 LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, (i, 1) IN (SELECT a, b FROM pairs) FROM r LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT id, (id, a) NOT IN (SELECT i, b FROM r JOIN pairs ON id = i LIMIT 1000) FROM pairs
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT id FROM pairs p WHERE EXISTS (SELECT FROM r JOIN pairs q ON q.id = i WHERE q.a = p.b)
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT id, (SELECT count(*) FROM (SELECT i FROM r JOIN pairs q ON q.id = i LIMIT 100) s WHERE i > p.id) FROM pairs p
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT a, (SELECT count(*) FROM (SELECT i FROM r JOIN pairs q ON q.id = i LIMIT 100) s) FROM pairs GROUP BY ROLLUP (a)
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT coalesce((SELECT max(i) FROM (SELECT i FROM r JOIN pairs q ON q.id = i LIMIT 100) s), id) BETWEEN id AND 9 FROM pairs
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, n FROM r JOIN (SELECT a, count(*) n FROM pairs GROUP BY ROLLUP (a)) k ON a IS NOT DISTINCT FROM nullif(i, 2) LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, a FROM r, pairs WHERE id > i AND EXISTS (SELECT FROM orders o WHERE o.id = i + a) LIMIT 1000
+WITH RECURSIVE r(i) AS (SELECT id FROM pairs WHERE id < 4 UNION SELECT (i + 2) % 7 FROM r) SELECT i, i > ALL (SELECT a FROM pairs WHERE id < i) FROM r LIMIT 1000
