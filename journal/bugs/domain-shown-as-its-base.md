@@ -14,3 +14,5 @@
 
 **Open.** `pg_attribute` gives the base type, and `pg_type` lists no domain. No code was tried for that. `pg_dump` would write a listed domain without its checks and default, so domains would have to be mirrored as objects.
 `SourceDescriptionIT.theCatalogsNameAColumnsDomain` marks it as a known bug.
+
+**Tried to break it.** `information_schema.columns` of a real cluster agreed with PostgreSQL 15 for five relations. They had a domain over a domain, arrays, a quoted name, a dropped column, partitions and a view. Later DDL and grants were not tried.

@@ -10,11 +10,16 @@
 `Rounds` allows that where each answer comes from one row of the recursion: no order, grouping, window, `DISTINCT` or volatile function, and not on the padded side of an outer join.
 Subqueries that do not depend on the round are materialized once, so that every round meets the same rows.
 
-**Tests.** `SessionStepsTest.aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery`. Its first form was the known bug's test. `corpus/mended.sql` has 19 recursions that end, some of which must not run in rounds.
+**Tests.** `SessionStepsTest.aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery`. Its first form was the known bug's test. `corpus/mended.sql` has 37 recursions that end, some of which must not run in rounds.
 Generated recursions end by a `WHERE`, so a trial build used rounds regardless of that, of a `LIMIT` and of a join. 20,000 relational queries showed no difference on it. How many ran in rounds was not counted.
 
-**Cost.** Such a query reads its joined tables again in each round. That includes a walk down a hierarchy, which has no `WHERE` either. One with about 1,000 rounds over a small table took 4 s on an overloaded machine.
+**Cost.** Such a query reads its joined tables again in each round. One with about 1,000 rounds over a small table took 4 s on an overloaded machine.
 
-**Left.** A recursion whose term has a `WHERE` is taken to end. Otherwise a calendar of 10,000 days would scan the table that it joins 10,000 times.
-`SessionStepsTest.aLimitStopsARecursionWhoseConditionAlwaysHolds` marks that as a known bug. The forms that `Rounds` does not allow can still run to their time-out.
+**Left.** A recursion whose term has a `WHERE`, a join or a set-returning function is taken to end. Otherwise a calendar of 10,000 days would scan the table that it joins 10,000 times.
+`SessionStepsTest.aLimitStopsARecursionWhoseConditionAlwaysHolds` and `aLimitStopsAWalkRoundACycle` mark that as a known bug. The forms that `Rounds` does not allow can still run to their time-out.
 So can a recursion that is read twice or within a correlated subquery, and a `LIMIT` that is itself a subquery.
+
+**Tried to break it.** 123 queries over small hierarchies and 20 over tables of a million rows, on a real cluster and on PostgreSQL 15. They had joins, outer joins, `DISTINCT`, `UNION`, orders, offsets, aggregates and windows. All agreed.
+But the first fix also ran walks down a hierarchy in rounds, which made them slow. On an overloaded machine, a walk of 9 levels joined to two large tables took 1.3 s, against 0.24 s before. One of 200 levels took 6 s, against 0.24 s.
+So a term with a join or a set is now taken to end, and these take 0.2 s and 0.1 s. The price is that a walk round a cycle runs to its time-out again.
+`TranslatorTest.aLimitedQueryRunsInRoundsOnlyIfItsRecursionHasNoBound` holds the rule. 41 more queries agreed on a recursion that ends and is still eligible for rounds.

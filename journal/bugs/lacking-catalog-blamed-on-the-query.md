@@ -11,3 +11,5 @@
 **Test.** `SourceDescriptionIT.everyCatalogOfTheSourceIsAnsweredOrRefused` draws the names from PostgreSQL 18.
 
 **Left.** A catalog of version 18 is refused even if the source is older. The change does not touch `regclass`, nor the columns that a catalog lacks.
+
+**Tried to break it.** Seven queries on a real cluster and on PostgreSQL 15. Tables and a `WITH` query with a catalog's name were read, two lacking catalogs got `0A000`, and unknown names got `42P01`.

@@ -9,3 +9,5 @@
 **Fix.** `CommonTables` checks those too. The query gets `0A000`, as the manual says of this form. It is not answered.
 
 **Tests.** Two lines of `corpus/corners.sql`, which gave `XX000` before. Two lines of `corpus/mended.sql` hold that their neighbours are still answered.
+
+**Tried to break it.** Six correlated recursions on a real cluster and on PostgreSQL 15, one through two `WITH` queries. Three agreed, and the three with a nested correlation got `0A000`. None got `XX000`.

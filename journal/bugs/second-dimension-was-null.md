@@ -9,3 +9,5 @@
 **Fix.** It reads the array for any dimension. The other three are written over it.
 
 **Tests.** Five lines of `corpus/corners.sql`, which gave wrong rows before, and three of `corpus/mended.sql`.
+
+**Tried to break it.** 14 queries on a real cluster and on PostgreSQL 15, with stored, empty and null arrays, and dimensions that are zero, negative or null. Four agreed. The ten with several dimensions or another lower bound got `0A000`.

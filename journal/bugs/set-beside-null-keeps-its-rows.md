@@ -15,5 +15,7 @@ We also answered sets under `AND`, `OR`, `NOT`, `IS TRUE` and `COALESCE`, and in
 
 **Tried to break it.** 37 queries on a real cluster and on PostgreSQL 15, and 12 more on the translator alone. It broke.
 A `CASE` whose constant conditions lead to null did not cancel the set. That is mended, as is a `COALESCE` of such nulls, with lines of `corpus/mended.sql`.
-**Still open, with no test:** we keep the set's rows where the null is a constant column of a subquery, `VALUES` or `WITH` that PostgreSQL's planner pulls up, or is `(ARRAY[1])[2]`.
+**Still open:** we keep the set's rows where the null is a constant column of a subquery, `VALUES` or `WITH` that PostgreSQL's planner pulls up, or is `(ARRAY[1])[2]`.
 And we cancel the set beside `concat_ws(NULL, a)` or `format(NULL, a)`, where PostgreSQL does not. In all of these the values are null on both sides, and the count of rows differs.
+Of ten more queries with `CASE` and `COALESCE`, eight agreed. We keep the rows beside `CASE WHEN false AND a > 1 THEN a END`, and cancel them beside a `CASE` whose condition compares `concat_ws(NULL, a)`.
+`DifferentialTest.aSetBesideAnIndirectNullMakesAsManyRows` marks these differences as a known bug. No fix was tried.

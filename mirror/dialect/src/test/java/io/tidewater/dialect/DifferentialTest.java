@@ -270,7 +270,9 @@ class DifferentialTest {
         var theirs = (Answer.Table) Answer.of(postgres, Probe.of(query));
         var ours = (Answer.Table) mirror.answer(Probe.of(query), ZoneOffset.UTC);
 
-        assertThat(ours.rows().size()).as("the number of rows").isEqualTo(theirs.rows().size());
+        assertThat(ours.rows().size())
+                .as("the number of rows")
+                .isEqualTo(theirs.rows().size());
     }
 
     /** Testing each pair of rows would outlast the test's limit. */
