@@ -5,6 +5,7 @@ import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -16,10 +17,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Rare types, settings and schema changes give the source's answer, or are refused. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RareFormsIT {
     @TempDir
     static Path dir;
@@ -90,6 +95,41 @@ class RareFormsIT {
                     "TABLE blind");
             assertRefused("TABLE pairs", "TABLE cases");
         }
+    }
+
+    @Test
+    void anOperatorOfPgCatalogTakesCitextAsText() throws SQLException {
+        onBoth("SET search_path = public, ext");
+        assertSame(
+                "SELECT e OPERATOR(pg_catalog.=) 'ab', e OPERATOR(=) 'ab', (e = 'ab') OPERATOR(pg_catalog.=) true FROM t ORDER BY id",
+                "SELECT e OPERATOR(pg_catalog.=) ANY (es), (e, id) OPERATOR(pg_catalog.=) ('ab', 1) FROM t ORDER BY id",
+                "SELECT e OPERATOR(pg_catalog.=) ANY (SELECT e FROM t WHERE id = 1) FROM t ORDER BY id");
+    }
+
+    @Test
+    void aPreparedTextStillComparesWithAColumnThatBecameCitext() throws SQLException {
+        change("CREATE TABLE people (id int PRIMARY KEY, email text); INSERT INTO people VALUES (1, 'Ab')");
+        onBoth("SET search_path = public, ext");
+        onBoth("PREPARE named AS SELECT count(*) FROM people WHERE email = $1");
+        assertSame("EXECUTE named('Ab')");
+        change("ALTER TABLE people ALTER email TYPE citext");
+        awaitReadable("people");
+
+        assertSame("EXECUTE named('Ab')", "EXECUTE named('ab')", "SELECT 'ab'::varchar = email FROM people");
+    }
+
+    /** Last, since the views that name the type cannot be read for some seconds afterwards. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void citextMovesToAnotherSchemaAtTheCommit() throws SQLException {
+        change("CREATE TABLE logins (id int PRIMARY KEY, e ext.citext); INSERT INTO logins VALUES (1, 'Ab')");
+        String count = "SELECT count(*) FROM logins WHERE e = 'ab'";
+        onBoth("SET search_path = public, renamed");
+        change("ALTER SCHEMA ext RENAME TO renamed");
+        assertSame(count);
+        change("ALTER EXTENSION citext SET SCHEMA public");
+        onBoth("SET search_path = public");
+        assertSame(count);
     }
 
     @Test
@@ -227,6 +267,13 @@ class RareFormsIT {
     private void change(String sql) throws SQLException {
         update(source, sql);
         cluster.awaitPostgres();
+    }
+
+    private void awaitReadable(String table) {
+        String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
+        Eventually.until(
+                table + " can be read",
+                () -> !cluster.client("psql", "-XAt", "-c", "TABLE " + table, url).out().isEmpty());
     }
 
     private void onBoth(String sql) throws SQLException {

@@ -128,7 +128,7 @@ final class ExpressionAnalyzer {
 
     private Expr meaning(Node node) {
         analysis.step();
-        var predicates = new PredicateAnalyzer(this);
+        var predicates = new PredicateAnalyzer(this, false);
         return Decimals.tighten(
                 switch (node) {
                     case Node.Text text -> new Expr.Constant(text.value(), SqlType.UNKNOWN);
@@ -147,7 +147,7 @@ final class ExpressionAnalyzer {
                     }
                     case Node.Star star -> wholeRow(star);
                     case Node.FieldOf field -> field(field);
-                    case Node.Operator operator -> predicates.operator(operator);
+                    case Node.Operator operator -> new PredicateAnalyzer(this, operator.builtIn()).operator(operator);
                     case Node.And and -> Core.and(conditions(and.terms(), "AND"));
                     case Node.Or or -> Core.or(conditions(or.terms(), "OR"));
                     case Node.Not not -> Core.not(term(analyze(not.term()), "NOT"));
@@ -155,7 +155,7 @@ final class ExpressionAnalyzer {
                     case Node.IsTruth test -> predicates.isTruth(test);
                     case Node.IsDistinct test -> predicates.isDistinct(test);
                     case Node.InList test -> predicates.inList(test);
-                    case Node.Quantified test -> predicates.quantified(test);
+                    case Node.Quantified test -> new PredicateAnalyzer(this, test.builtIn()).quantified(test);
                     case Node.Exists exists ->
                         Expr.Subquery.of(
                                 Expr.Subquery.Form.EXISTS, rows(exists.query()).project(List.of()));

@@ -31,8 +31,11 @@ import java.util.stream.IntStream;
 final class PredicateAnalyzer {
     private final ExpressionAnalyzer expressions;
     private final Functions functions;
+    private final boolean builtIn;
 
-    PredicateAnalyzer(ExpressionAnalyzer expressions) {
+    /** @param builtIn whether the operator is named as one of {@code pg_catalog} */
+    PredicateAnalyzer(ExpressionAnalyzer expressions, boolean builtIn) {
+        this.builtIn = builtIn;
         this.expressions = expressions;
         this.functions = expressions.functions;
     }
@@ -100,7 +103,7 @@ final class PredicateAnalyzer {
     }
 
     private Expr isDistinct(Expr left, Expr right) {
-        return Comparisons.isDistinct(functions, expressions.operand(left), expressions.operand(right));
+        return Comparisons.isDistinct(functions, operand(left), operand(right));
     }
 
     Expr inList(Node.InList test) {
@@ -158,6 +161,9 @@ final class PredicateAnalyzer {
         } else if (!array.type().is(Kind.ARRAY)) {
             throw new PgException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
+        if (builtIn) {
+            return CitextOperands.eachAsText(functions, array);
+        }
         return expressions.followsPath() ? CitextOperands.eachOnPath(functions, array) : array;
     }
 
@@ -167,7 +173,7 @@ final class PredicateAnalyzer {
             throw new PgException(SqlState.SYNTAX_ERROR, "subquery has too many columns");
         }
         List<Expr> keys = Comparisons.keys(
-                functions, comparison, value, expressions.operand(rows.values().getFirst()));
+                functions, comparison, value, operand(rows.values().getFirst()));
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
     }
 
@@ -218,15 +224,19 @@ final class PredicateAnalyzer {
         }
     }
 
+    private Expr operand(Expr value) {
+        return builtIn ? CitextOperands.asText(functions, value) : expressions.operand(value);
+    }
+
     private List<Expr> operands(List<Expr> values) {
-        return values.stream().map(expressions::operand).toList();
+        return values.stream().map(this::operand).toList();
     }
 
     private Expr apply(String symbol, Expr first, Expr second) {
-        Expr left = expressions.operand(first);
-        Expr right = expressions.operand(second);
+        Expr left = operand(first);
+        Expr right = operand(second);
         return Comparison.of(symbol)
-                .map(comparison -> Comparisons.compare(functions, comparison, left, right))
+                .map(comparison -> Comparisons.compare(functions, comparison, CitextOperands.beside(functions, left, right), CitextOperands.beside(functions, right, left)))
                 .orElseGet(() -> functions.call(symbol, left, right));
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.UserType;
@@ -16,14 +17,28 @@ public final class CitextOperands {
 
     /** The value as the operator that the session finds takes it. */
     public static Expr onPath(Functions functions, Expr value) {
-        return isOffPath(functions, value.type()) ? Casts.explicit(functions, value, SqlType.TEXT) : value;
+        return isOffPath(functions, value.type()) ? asText(functions, value) : value;
     }
 
     /** The same for each element of the array after {@code ANY} or {@code ALL}. */
     public static Expr eachOnPath(Functions functions, Expr array) {
         return isOffPath(functions, array.type().scalar())
-                ? Casts.explicit(functions, array, SqlType.TEXT.array())
+                ? eachAsText(functions, array)
                 : array;
+    }
+
+    /** The value as an operator of {@code pg_catalog} takes it. */
+    public static Expr asText(Functions functions, Expr value) {
+        return value.type().isCitext() ? Casts.explicit(functions, value, SqlType.TEXT) : value;
+    }
+
+    public static Expr eachAsText(Functions functions, Expr array) {
+        return array.type().scalar().isCitext() ? Casts.explicit(functions, array, SqlType.TEXT.array()) : array;
+    }
+
+    /** The value as a comparison with the other takes it. No implicit cast leads to citext. */
+    public static Expr beside(Functions functions, Expr value, Expr other) {
+        return other.type().is(Kind.TEXT) || other.type().is(Kind.VARCHAR) ? asText(functions, value) : value;
     }
 
     /** A view keeps the operator that its author's path found, and for some constructs the source does not print which. */

@@ -27,7 +27,12 @@ public sealed interface Node {
     record FieldOf(Node row, String field) implements Node {}
 
     /** A prefix or infix operator. LIKE and its kin appear under their operator names. */
-    record Operator(String symbol, List<Node> operands, int offset) implements Node {}
+    /** @param builtIn whether it is named as one of {@code pg_catalog} */
+    record Operator(String symbol, List<Node> operands, int offset, boolean builtIn) implements Node {
+        public Operator(String symbol, List<Node> operands, int offset) {
+            this(symbol, operands, offset, false);
+        }
+    }
 
     record And(List<Node> terms) implements Node {}
 
@@ -44,7 +49,7 @@ public sealed interface Node {
     record InList(Node value, List<Node> list) implements Node {}
 
     /** {@code value operator ANY|ALL (array or subquery)}. */
-    record Quantified(Node value, String operator, boolean all, Node set) implements Node {}
+    record Quantified(Node value, String operator, boolean all, Node set, boolean builtIn) implements Node {}
 
     record Subquery(Query query) implements Node {}
 

@@ -135,7 +135,7 @@ final class OperatorParser {
                         ? new Node.Collate(left, name, in().expectIdentifier())
                         : new Node.Collate(left, null, name);
             }
-            default -> binary(left, symbol(), level, offset);
+            default -> binary(left, level, offset);
         };
     }
 
@@ -153,16 +153,21 @@ final class OperatorParser {
         });
     }
 
-    private Node binary(Node left, String symbol, Level level, int offset) {
+    private Node binary(Node left, Level level, int offset) {
+        boolean builtIn = in().peekKeyword("operator") && in().peek(2).isKeyword("pg_catalog");
+        return binary(left, symbol(), builtIn, level, offset);
+    }
+
+    private Node binary(Node left, String symbol, boolean builtIn, Level level, int offset) {
         boolean all = in().acceptKeyword("all");
         if (all || in().acceptKeyword("any") || in().acceptKeyword("some")) {
-            return new Node.Quantified(left, symbol, all, parser.inParentheses(this::queryOrExpression));
+            return new Node.Quantified(left, symbol, all, parser.inParentheses(this::queryOrExpression), builtIn);
         }
         Node right = atLeast(level.tighter());
         if (level == Level.PATTERN && in().acceptKeyword("escape")) {
             right = Node.Call.of("like_escape", offset, right, atLeast(Level.OTHER));
         }
-        return new Node.Operator(symbol, List.of(left, right), offset);
+        return new Node.Operator(symbol, List.of(left, right), offset, builtIn);
     }
 
     private Node queryOrExpression() {
@@ -200,8 +205,8 @@ final class OperatorParser {
     private Node pattern(Node value, boolean negated, int offset) {
         String not = negated ? "!" : "";
         return switch (in().next().text()) {
-            case "like" -> binary(value, not + "~~", Level.PATTERN, offset);
-            case "ilike" -> binary(value, not + "~~*", Level.PATTERN, offset);
+            case "like" -> binary(value, not + "~~", false, Level.PATTERN, offset);
+            case "ilike" -> binary(value, not + "~~*", false, Level.PATTERN, offset);
             case "similar" -> new Node.Operator(not + "~", List.of(value, similarTo(offset)), offset);
             case "between" -> negate(negated, between(value, offset));
             case "in" -> negate(negated, parser.inParentheses(() -> membership(value)));
@@ -218,7 +223,7 @@ final class OperatorParser {
 
     private Node membership(Node value) {
         return parser.peekQuery()
-                ? new Node.Quantified(value, "=", false, new Node.Subquery(parser.queries.query()))
+                ? new Node.Quantified(value, "=", false, new Node.Subquery(parser.queries.query()), false)
                 : new Node.InList(value, parser.expressions());
     }
 

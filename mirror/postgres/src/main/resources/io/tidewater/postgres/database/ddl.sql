@@ -56,7 +56,11 @@ BEGIN
       types := types || command.objid;
     ELSIF command.classid = 'pg_namespace'::regclass AND tag = 'ALTER SCHEMA' THEN
       named := named || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = command.objid);
-      types := types || ARRAY(SELECT oid FROM pg_type WHERE typnamespace = command.objid AND typtype = 'e');
+      types := types || ARRAY(SELECT oid FROM pg_type WHERE typnamespace = command.objid AND (typtype = 'e' OR typname = 'citext'));
+    ELSIF command.classid = 'pg_extension'::regclass AND tag = 'ALTER EXTENSION' THEN
+      -- How citext compares depends on whether its schema is on the search path.
+      types := types || ARRAY(SELECT t.oid FROM pg_extension e JOIN pg_type t ON typname = extname AND typnamespace = extnamespace
+        WHERE e.oid = command.objid AND extname = 'citext' AND statement ~* 'schema|SQL function');
     ELSIF command.classid = 'pg_class'::regclass AND starts_with(tag, 'ALTER') OR tag = 'CREATE VIEW' THEN
       types := types || ARRAY(SELECT reltype FROM pg_class WHERE oid = command.objid);
     END IF;
