@@ -13,3 +13,6 @@
 **Test.** `GrantsIT.aDumpRestoresTheGrantedTablesAndNothingElse` and `MirroredViewsTest`.
 
 **Still open.** A table without columns ends a dump, and has a `@KnownBug` test. So does a generated column whose expression the mirror lacks.
+
+**Tried to break it.** Dumps by pg_dump 15 and 18 of twelve views and of generated columns restored with the source's rows, also just after renames. A view of a single partition was left out.
+`information_schema.columns` still shows a generated column as `NEVER`.

@@ -11,3 +11,5 @@
 **Test.** `RareFormsIT.inIcebergsFeedAnOldDeleteLacksALaterColumnsDefault`.
 
 **Cost.** Loading the feed reads those segments once, until they expire.
+
+**Tried to break it.** Deletes, changed keys and truncations came before defaults of seven types, a dropped column and a renamed one. Spark and PyIceberg counted the same nulls as SQL.

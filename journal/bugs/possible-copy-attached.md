@@ -12,3 +12,5 @@
 
 **Cost.** A table that is filled and then attached takes from its root a column that only shares its name with an excluded one. So does a partition that is detached and attached again.
 The DDL gets a warning, and `source.allow_columns` lets the column through.
+
+**Tried to break it.** On 15, a copy was attached in the transaction that made it, and through a second level of partitions. SQL showed the column in neither root. The bucket was not searched.

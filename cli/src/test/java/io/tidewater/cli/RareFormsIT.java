@@ -273,7 +273,9 @@ class RareFormsIT {
         String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
         Eventually.until(
                 table + " can be read",
-                () -> !cluster.client("psql", "-XAt", "-c", "TABLE " + table, url).out().isEmpty());
+                () -> !cluster.client("psql", "-XAt", "-c", "TABLE " + table, url)
+                        .out()
+                        .isEmpty());
     }
 
     private void onBoth(String sql) throws SQLException {

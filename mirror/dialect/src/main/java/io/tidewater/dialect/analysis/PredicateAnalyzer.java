@@ -236,7 +236,11 @@ final class PredicateAnalyzer {
         Expr left = operand(first);
         Expr right = operand(second);
         return Comparison.of(symbol)
-                .map(comparison -> Comparisons.compare(functions, comparison, CitextOperands.beside(functions, left, right), CitextOperands.beside(functions, right, left)))
+                .map(comparison -> Comparisons.compare(
+                        functions,
+                        comparison,
+                        CitextOperands.beside(functions, left, right),
+                        CitextOperands.beside(functions, right, left)))
                 .orElseGet(() -> functions.call(symbol, left, right));
     }
 

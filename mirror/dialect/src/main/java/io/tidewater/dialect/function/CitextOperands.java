@@ -22,9 +22,7 @@ public final class CitextOperands {
 
     /** The same for each element of the array after {@code ANY} or {@code ALL}. */
     public static Expr eachOnPath(Functions functions, Expr array) {
-        return isOffPath(functions, array.type().scalar())
-                ? eachAsText(functions, array)
-                : array;
+        return isOffPath(functions, array.type().scalar()) ? eachAsText(functions, array) : array;
     }
 
     /** The value as an operator of {@code pg_catalog} takes it. */
