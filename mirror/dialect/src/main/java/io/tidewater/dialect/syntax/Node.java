@@ -27,7 +27,7 @@ public sealed interface Node {
     record FieldOf(Node row, String field) implements Node {}
 
     /** A prefix or infix operator. LIKE and its kin appear under their operator names. */
-    /** @param builtIn whether it is named as one of {@code pg_catalog} */
+    /** It is {@code builtIn} if the query names it as one of {@code pg_catalog}. */
     record Operator(String symbol, List<Node> operands, int offset, boolean builtIn) implements Node {
         public Operator(String symbol, List<Node> operands, int offset) {
             this(symbol, operands, offset, false);
