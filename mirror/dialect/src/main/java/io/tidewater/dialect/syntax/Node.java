@@ -26,8 +26,7 @@ public sealed interface Node {
     /** {@code (row).field}, where the field may be {@code *}. */
     record FieldOf(Node row, String field) implements Node {}
 
-    /** A prefix or infix operator. LIKE and its kin appear under their operator names. */
-    /** It is {@code builtIn} if the query names it as one of {@code pg_catalog}. */
+    /** A prefix or infix operator. LIKE and its kin appear under their operator names. It is {@code builtIn} if the query names it as one of {@code pg_catalog}. */
     record Operator(String symbol, List<Node> operands, int offset, boolean builtIn) implements Node {
         public Operator(String symbol, List<Node> operands, int offset) {
             this(symbol, operands, offset, false);
