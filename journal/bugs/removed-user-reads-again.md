@@ -15,3 +15,5 @@ An entry is dated when a peer tells of it, so a node that was one entry behind a
 **Cost.** A node that was paused or cut off for over 5 s when the store went away serves only the owner, from `query.access_timeout` until the store returns.
 
 **Tried to break it.** On a real cluster she now stayed out through 30 s with the store paused, and with the source paused. With a timeout of 10 s and no node cut off first, a user read on through an outage of 30 s. Only the fix's author tried this.
+
+**Tried to break it.** The first case ran again on a later build, with the store paused: the removed user stayed out, and in a plain outage a user read on. Nothing new was tried.
