@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,21 @@ class LargeCopyTest extends OnEachVersion {
                     .as("it starts over at most for its first delete")
                     .isLessThanOrEqualTo(2);
         }
+    }
+
+    @Test
+    void aDamagedIndexOfRowsIsBuiltAgain() throws IOException {
+        rig.sql("CREATE TABLE bag AS SELECT generate_series(1, 500) AS id");
+        rig.start();
+        rig.sql("DELETE FROM bag WHERE id = 1");
+        rig.assertMirrored();
+        rig.stopCaptureButKeepItsDisk();
+        Path pointer = rig.captureDisk().resolve("row-index/CURRENT");
+        Files.writeString(pointer, Files.readString(pointer).replace('M', 'L'));
+        rig.sql("DELETE FROM bag WHERE id = 2");
+        rig.startCapture();
+
+        rig.assertMirrored();
     }
 
     @Test

@@ -137,8 +137,12 @@ final class MirrorRig implements AutoCloseable {
         if (node != null) {
             node.close();
             node = null;
-            TestNodes.wipe(folder.resolve("capture-1"));
+            TestNodes.wipe(captureDisk());
         }
+    }
+
+    Path captureDisk() {
+        return folder.resolve("capture-1");
     }
 
     NodeReport report() {

@@ -19,6 +19,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteOptions;
 
@@ -42,6 +43,7 @@ public final class LocalStore implements AutoCloseable {
     private final ReadWriteLock uses = new ReentrantReadWriteLock();
 
     private volatile @Nullable Open open;
+    private volatile boolean damaged;
     private boolean closed;
 
     private LocalStore(Path folder, boolean lasts) {
@@ -82,7 +84,12 @@ public final class LocalStore implements AutoCloseable {
             Open current = open;
             current = current == null ? open() : current;
             return action.run(current.map(), current.writes());
-        } catch (IOException | RocksDBException e) {
+        } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+                damaged = true;
+            }
+            throw failed(folder, e);
+        } catch (IOException e) {
             throw failed(folder, e);
         } finally {
             uses.readLock().unlock();
@@ -92,7 +99,9 @@ public final class LocalStore implements AutoCloseable {
     private synchronized Open open() throws IOException, RocksDBException {
         Open current = open;
         if (current == null) {
-            wipeUnlessLasting();
+            if (!lasts) {
+                wipe();
+            }
             Files.createDirectories(folder);
             RocksDB.loadLibrary();
             var append = new StringAppendOperator("");
@@ -118,8 +127,8 @@ public final class LocalStore implements AutoCloseable {
         return current;
     }
 
-    private void wipeUnlessLasting() throws IOException {
-        if (!lasts && exists()) {
+    private void wipe() throws IOException {
+        if (exists()) {
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
@@ -134,7 +143,11 @@ public final class LocalStore implements AutoCloseable {
             if (current != null) {
                 current.map().close();
                 current.parts().forEach(AbstractNativeReference::close);
-                wipeUnlessLasting();
+            }
+            // Only now, so that nobody goes on with a map that has lost its contents.
+            if (damaged || (current != null && !lasts)) {
+                damaged = false;
+                wipe();
             }
         } catch (IOException e) {
             throw failed(folder, e);

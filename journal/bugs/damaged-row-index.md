@@ -1,0 +1,13 @@
+# A damaged index of rows stopped capture for good
+
+**Found by** the model that [checked the promises](../promise-checks.md) after the last fixes.
+
+**How it showed.** Bits were flipped in the `row-index` folder of both capture nodes. Each then failed at every resume, until an operator deleted the folder. No answer was wrong.
+
+**Cause.** Capture built a missing folder again, but opened a damaged one as it was.
+
+**Fix.** When RocksDB reports corruption, that try fails and the folder is deleted as it closes. The next try builds it again.
+
+**Test.** `LargeCopyTest.aDamagedIndexOfRowsIsBuiltAgain`, which fails without the fix.
+
+**Cost.** All tables [wait for the new index](u2-all-tables-wait.md), as after a lost disk.
