@@ -8,7 +8,7 @@
 
 **Fix.** A statement with parameters and at most 16,384 characters holds its plan weakly, and is charged for its text. The plan counts once, in the cache, and is made again if it has left it.
 
-**Test.** `SmallHeapTest.aPoolWithTheSameStatements` gets that error without the fix. It also runs a statement whose plan has left the cache.
+**Test.** `SmallHeapTest.aPoolWithTheSameStatements` gets that error without the fix. It also runs a statement whose plan has left the cache. Three runs of the benchmark then had every commit acknowledged.
 
 **Cost.** Once the texts in use pass the cache's 2M characters, statements are parsed again.
 

@@ -8,6 +8,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceRole;
+import io.tidewater.testkit.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -57,6 +58,19 @@ class DescriptionGateTest {
             for (String query : List.of(COUNT, "SELECT 'a' < 'B'", "SELECT generated FROM numbers")) {
                 assertThat(failure(live, query)).as(query).isEqualTo("57014");
             }
+        }
+    }
+
+    @Test
+    @KnownBug(
+            value = "The status does not say that reads wait for the description",
+            failsWith = "the cause of the wait")
+    void theStatusNamesTheWait() throws SQLException {
+        try (var server = start(Map.of("source.url", URL));
+                Connection live = server.connect()) {
+            assertThat(rows(live, "SELECT * FROM tidewater.nodes").toString())
+                    .as("the cause of the wait")
+                    .contains("describe");
         }
     }
 
