@@ -75,7 +75,7 @@ These describe the commit that was run. The files in [bugs](bugs) say what was f
 
 The review found nothing more in schema grants, `SafeToShow`, `SharedWaits`, the source's deputy and packs of rows, purging, feed pages or shape checkpoints.
 
-## Not checked
+## Not checked then
 
 - Faults above about 500 commits a second, on several machines, with five voters, or on an idle machine.
 - Shape checkpoints on a cluster, since they need 50M rows. That purged values leave the bucket: purging only ran beside the other checks.
@@ -109,3 +109,32 @@ The recorder `fast` has fixed transactions, so that every answer is checked at t
 | Restores of PostgreSQL, the bucket and nodes' folders | | | | | Five bugs. |
 
 The testers found 14 bugs or groups of bugs in all. Those who then tried to break each fix found more, and each file in [bugs](bugs) says who found it.
+
+## After the last fixes
+
+Another model that wrote none of the code made these runs, at a load of 30 to 190. `e284ba85` has the last change to the product. None showed a lost, doubled or wrong answer.
+
+| commit | checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|---|
+| `284fef0e` | `chaos`, small heaps | 70041160689728 | 20: kills of all, cuts, slow, old and empty disks | 16,028 | 23,832 | **Failed** [`fresh`](bugs/u1-stale-after-a-restart-of-all.md). |
+| `284fef0e` | Upgrade from 0.3.0, built-in source | | | 36,620 | 8,140 | Held. |
+| `284fef0e` | Upgrade from 0.3.0, PostgreSQL 18 | | Nodes were killed | 77,772 | 7,758 | Held. |
+| `284fef0e` | Upgrade from 0.2.0, built-in source | | | 32,949 | 5,642 | Held. |
+| `284fef0e` | Upgrade from 0.2.0, PostgreSQL 15 | | | 50,238 | 2,362 | **Broke D5**: [healthy while reads waited](bugs/healthy-while-reads-wait.md). |
+| `284fef0e` | `postgres` on 18 | 770101 | 9: failovers, a restore, kills, pauses | 5,528 | 4,578 | Held. |
+| `284fef0e` | `built-in` | 770102 | 20: damaged files, pauses | 43,651 | 41,059 | Held. |
+| `284fef0e` | `postgres` on 15 | 770103 | 12: dropped slots, kills, wipes, cuts | 5,238 | 5,191 | Held. |
+| `284fef0e` | `postgres` on 18 | 770104 | 6: damaged files | 6,114 | 12,905 | **Failed**: [capture stopped for good](bugs/damaged-row-index.md). So did a small case of it. |
+| `284fef0e` | `postgres` on 18 | 770105 | | | | Did not start. The recorder saw no copy begin, probably since it was too short; the logs were not kept. |
+| `284fef0e` | `built-in` | 770106 | 10: damaged files, kills of whole roles | 31,838 | 28,054 | Held. |
+| `284fef0e` | `postgres` on 18 | 770107 | 10: dropped slots, restores, a failover, kills of all | 5,778 | 2,833 | Held. |
+| `e284ba85` | `built-in` | 770108 | 5: a kill, pauses, a clock jump | 45,636 | 32,242 | Held. |
+| `e284ba85` | `postgres` on 18 | 770109 | 13: pauses, wipes, a dropped slot, damage | 6,373 | 2,413 | Held. |
+| `e284ba85` | `built-in` | 770110 | 15: wipes, old disks, cuts, kills | 35,655 | 46,860 | Held. |
+| `e284ba85` | The small case of the damaged index | | 3 | | 3 | Held. |
+
+They checked B1 to B7 and about 25 of the manual's promises, and 20 more in part. Access, limits of memory, views and the peak were not among them. No run went much above 400 commits a second.
+Twice, capture copied a whole table again just after it began to read a rewritten column. No answer was wrong, and the cause is unknown.
+
+Of the 90 outside checks, which first showed the bugs of 0.3.0, 87 held at `284fef0e`. `small-silent-differences` fails on [DDL that fires no event trigger](bugs/w12-small-silent-differences.md), which is open.
+`count-during-copy-is-internal-error` [asks for the wrong thing](bugs/p7-count-during-copy.md), and `paused-capture-keeps-lease` waits for [a lock that is gone](bugs/s7-capture-keeps-its-lease.md). Each of those two has a test in its place.

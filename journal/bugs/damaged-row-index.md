@@ -11,3 +11,5 @@
 **Test.** `LargeCopyTest.aDamagedIndexOfRowsIsBuiltAgain`, which fails without the fix.
 
 **Cost.** All tables [wait for the new index](u2-all-tables-wait.md), as after a lost disk.
+
+**Tried to break it.** Only by the case that showed it, which now holds on a cluster.
