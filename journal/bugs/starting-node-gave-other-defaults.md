@@ -8,7 +8,7 @@ PgBouncer kept that session's `UTC`, and set it for later clients, whose daily t
 **Cause.** The source's defaults came with the first query, but `BEGIN`, `SHOW`, half a `DateStyle` and the report of parameters used the built-in ones before it.
 
 **Fix.** A block's mode is fixed by its first query. If that only asks for the node's state, the block keeps its snapshot, which is the safe side. `SHOW` and `SET DateStyle` wait for the defaults.
-Until those arrive, `IntervalStyle` is not reported, and `TimeZone` and `DateStyle` only as [placeholders](pool-kept-another-clients-zone.md). `SET SESSION CHARACTERISTICS` sets only what it names.
+Until those arrive, `TimeZone`, `DateStyle` and `IntervalStyle` are reported only as [placeholders](pool-kept-another-clients-zone.md). `SET SESSION CHARACTERISTICS` sets only what it names.
 
 **Not chosen.** Refusing the connection would be simpler, but `tidewater.status` must answer without the store.
 

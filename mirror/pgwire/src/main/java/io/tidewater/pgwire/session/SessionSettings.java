@@ -33,7 +33,7 @@ public final class SessionSettings {
      * SET for the next. Drivers want a zone, and a DateStyle that begins with ISO.
      */
     private static final Map<String, String> PLACEHOLDERS =
-            Map.of("timezone", "(inherited)", "datestyle", "ISO, (inherited)");
+            Map.of("timezone", "(inherited)", "datestyle", "ISO, (inherited)", "intervalstyle", "(inherited)");
 
     private final Map<String, SettingDefinition> definitions = new TreeMap<>();
     private final Map<String, String> reported = new HashMap<>();
@@ -254,14 +254,14 @@ public final class SessionSettings {
     }
 
     /** Pools set what their first connection reported on all later ones. Drivers hang up on a value that they cannot read. */
-    private @Nullable String toReport(String key, SettingDefinition definition) {
+    private String toReport(String key, SettingDefinition definition) {
         Convention convention = provisional ? Convention.of(key).orElse(null) : null;
         if (convention == Convention.DATE_STYLE && !state.given.containsKey(key)) {
-            return PLACEHOLDERS.get(key);
+            return requireNonNull(PLACEHOLDERS.get(key));
         }
         if ((convention == Convention.TIME_ZONE || convention == Convention.INTERVAL_STYLE)
                 && isStandIn(convention, state)) {
-            return PLACEHOLDERS.get(key);
+            return requireNonNull(PLACEHOLDERS.get(key));
         }
         return get(key).equals(Convention.UNKNOWN) ? definition.defaultValue() : get(key);
     }

@@ -16,6 +16,9 @@ final class DescriptionGate {
     /** Enough for capture to examine a collation or two, and for a round of apply. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    /** Enough for a node to load its first snapshot, and short enough for one who wants to learn why it cannot. */
+    private static final Duration LOGIN_PATIENCE = Duration.ofSeconds(3);
+
     private static final Duration POLL = Duration.ofMillis(50);
 
     /** What pools, load balancers and upgrade scripts ask. Nearly all else has a name, a text or a time in it. */
@@ -34,6 +37,16 @@ final class DescriptionGate {
 
     boolean holdsBack(Snapshot snapshot, String query) {
         return isAwaited.test(snapshot.database()) && !PROBE.matcher(query).matches();
+    }
+
+    /** Lets a starting node learn the source's defaults, since a pool keeps what its first connection is told. */
+    void awaitFirstSnapshot() {
+        long start = environment.nanoTime();
+        while (isAwaited.test(Attributes.NONE)
+                && reads.latest().isEmpty()
+                && environment.nanoTime() - start < LOGIN_PATIENCE.toNanos()) {
+            environment.sleep(POLL);
+        }
     }
 
     /** A snapshot at which the query has a meaning. */

@@ -63,6 +63,7 @@ final class QueryRunner implements AutoCloseable {
         conventions = new SessionConventions(
                 client, Description.isAwaited(shared.context().config()));
         description = new DescriptionGate(shared.context(), reads);
+        description.awaitFirstSnapshot();
         reads.latest().ifPresent(snapshot -> conventions.follow(snapshot.database()));
         activity = shared.activity().register(client, environment.now());
     }

@@ -38,6 +38,8 @@ final class ScriptedMirror implements Mirror {
     volatile boolean cutOff;
     /** It has no snapshot at hand until a read has waited for one. */
     volatile boolean starting;
+    /** Until this time on its clock it has no snapshot at hand. */
+    volatile long loadedNanos;
 
     volatile List<String> problems = List.of();
 
@@ -96,7 +98,7 @@ final class ScriptedMirror implements Mirror {
 
     @Override
     public Optional<Snapshot> latest(Database database) {
-        return starting ? Optional.empty() : Optional.of(state);
+        return starting || clock.nanoTime() < loadedNanos ? Optional.empty() : Optional.of(state);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tidewater.testkit.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -32,7 +33,7 @@ class StartingNodeTest {
 
     @BeforeEach
     void start(@TempDir Path dir) throws SQLException {
-        server = new TestServer(dir, Map.of("source.url", "postgresql://me@db.example/shop"));
+        server = TestServer.onSeededClock(dir, Map.of("source.url", "postgresql://me@db.example/shop"));
         server.commitNumbers(1);
         describe("repeatable read");
         server.mirror.starting = true;
@@ -72,7 +73,7 @@ class StartingNodeTest {
     void noStandInIsReportedForAPoolToKeep() throws SQLException {
         var connection = live.unwrap(PGConnection.class);
         assertThat(connection.getParameterStatus("DateStyle")).isEqualTo("ISO, (inherited)");
-        assertThat(connection.getParameterStatus("IntervalStyle")).isNull();
+        assertThat(connection.getParameterStatus("IntervalStyle")).isEqualTo("(inherited)");
         rows(live, COUNT);
         assertThat(connection.getParameterStatus("DateStyle")).isEqualTo("ISO, DMY");
         assertThat(connection.getParameterStatus("IntervalStyle")).isEqualTo("iso_8601");
@@ -80,7 +81,11 @@ class StartingNodeTest {
 
     /** PgBouncer undoes one client's SET for the next by setting what its first connection reported. */
     @ParameterizedTest
-    @CsvSource({"TimeZone, Asia/Tokyo, America/Los_Angeles", "DateStyle, 'ISO, MDY', 'ISO, DMY'"})
+    @CsvSource({
+        "TimeZone, Asia/Tokyo, America/Los_Angeles",
+        "DateStyle, 'ISO, MDY', 'ISO, DMY'",
+        "IntervalStyle, sql_standard, iso_8601"
+    })
     void settingWhatWasReportedBringsTheSourcesDefaultBack(String name, String other, String ofSource) {
         // The JDBC driver always sends a zone of its own.
         var settings = new SessionSettings(Convention.DEFINITIONS, Map.of());
@@ -97,11 +102,29 @@ class StartingNodeTest {
     }
 
     @Test
-    @KnownBug(value = "A starting node reports no IntervalStyle", failsWith = "a value for a pool to set")
     void aPoolCanUndoAClientsIntervalStyle() throws SQLException {
         assertThat(live.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
                 .as("a value for a pool to set")
                 .isNotNull();
+    }
+
+    @Test
+    void aLoginWaitsForANodeThatIsAboutToBeReady() throws SQLException {
+        server.mirror.starting = false;
+        server.mirror.loadedNanos =
+                server.accessClock.nanoTime() + Duration.ofSeconds(2).toNanos();
+        try (Connection early = server.connect()) {
+            assertThat(early.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
+                    .isEqualTo("iso_8601");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "A node that cannot load the mirror reports placeholders", failsWith = "what a pool keeps")
+    void aPoolIsToldTheSourcesDefaults() throws SQLException {
+        assertThat(live.unwrap(PGConnection.class).getParameterStatus("IntervalStyle"))
+                .as("what a pool keeps")
+                .isEqualTo("iso_8601");
     }
 
     @Test

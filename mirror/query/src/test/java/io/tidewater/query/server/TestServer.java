@@ -55,8 +55,18 @@ final class TestServer implements AutoCloseable {
     private final PgServer server;
 
     TestServer(Path dir, Map<String, String> settings) {
+        this(dir, settings, false);
+    }
+
+    /** Its sessions wait on {@link #accessClock}, so their patience costs no time. */
+    static TestServer onSeededClock(Path dir, Map<String, String> settings) {
+        return new TestServer(dir, settings, true);
+    }
+
+    private TestServer(Path dir, Map<String, String> settings, boolean seededClock) {
+        Environment environment = seededClock ? accessClock : Environment.SYSTEM;
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
-        var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, Environment.SYSTEM);
+        var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, environment);
         metrics = context.metrics();
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         server = PgServer.start(
