@@ -1,6 +1,9 @@
 package io.tidewater.base;
 
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+
 import com.google.common.math.LongMath;
+import java.lang.StackWalker.StackFrame;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -76,7 +79,7 @@ public final class Work {
             try {
                 work.checkWanted.run();
             } catch (RuntimeException e) {
-                throw new Ended(e);
+                end(e);
             }
         }
     }
@@ -171,12 +174,21 @@ public final class Work {
         return () -> HeapBudget.OF_PROCESS.giveBack(kept.getAndSet(0));
     }
 
+    /** Returns within a class's initializer, which any work may be the first to need. If that fails, the class is lost for good. */
+    private static void end(RuntimeException reason) {
+        if (StackWalker.getInstance()
+                .walk(frames -> frames.map(StackFrame::getMethodName).noneMatch(CLASS_INIT_NAME::equals))) {
+            throw new Ended(reason);
+        }
+    }
+
     private void add(long bytes) {
         long wanted = LongMath.saturatedAdd(held, bytes);
         if (wanted - FREE_BYTES > taken) {
             long more = Math.max(wanted - FREE_BYTES - taken, GRAIN_BYTES);
             if (!(optional ? HeapBudget.OF_PROCESS.trySpare(more) : HeapBudget.OF_PROCESS.tryTake(more))) {
-                throw new Ended(new HeapBudget.Exhausted());
+                end(new HeapBudget.Exhausted());
+                return;
             }
             taken += more;
         }

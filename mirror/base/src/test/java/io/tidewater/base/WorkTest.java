@@ -72,6 +72,32 @@ class WorkTest {
                 .isSameAs(stop);
     }
 
+    @Test
+    void aStopWaitsUntilAClassIsInitialized() {
+        class Table {
+            static final boolean FILLED = charged(Work.FREE_BYTES);
+        }
+        var stop = new CancellationException();
+        Runnable unwanted = () -> {
+            throw stop;
+        };
+
+        assertThatThrownBy(() -> Work.run(unwanted, () -> Table.FILLED && charged(Work.FREE_BYTES)))
+                .isSameAs(stop);
+        assertThat(Table.FILLED).isTrue();
+    }
+
+    @Test
+    void aClassIsInitializedThoughTheBudgetHasNoRoom() {
+        class Table {
+            static final boolean FILLED = charged(40 * MB);
+        }
+
+        assertThatThrownBy(() -> Work.run(() -> {}, () -> Table.FILLED && charged(40 * MB)))
+                .isInstanceOf(HeapBudget.Exhausted.class);
+        assertThat(Table.FILLED).isTrue();
+    }
+
     private static boolean charged(long bytes) {
         Work.charge(bytes);
         return true;
