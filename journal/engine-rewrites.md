@@ -54,6 +54,7 @@ That join failed with an internal error on 1,100 by 1,400 rows. Joins that also 
 | A correlated `ROLLUP` lost its total. | Flattening, which takes whatever reads a common table for correlated too | Each empty set is an aggregate of its own. |
 | A correlated `LIMIT $1` was an internal error, and the largest limit with an offset gave no rows. | Flattening | The rows are numbered. |
 | Internal errors for `WITH` inside subqueries. | Flattening | Common tables stand at the head of the statement, and correlated ones are copied to each use. A correlated recursion that holds further correlated subqueries is refused. |
+| The copies of a correlated common table kept different rows among ties. | Each copy goes by its own threads. | [The ties are broken](bugs/copies-of-a-with-query-disagree.md). |
 | A subquery with two rows failed in a branch of `CASE` that was not taken. | Flattening runs it first. | Its rows are collected, and counted where they are read. A division inside it can still fail early. |
 | `array > ALL (subquery)` was wrong. | The join that marks rows | Sort keys are compared. |
 | `-0` became `0` in a `real` or an array. | `DISTINCT ON`, `min`, scalar subqueries and `EXCEPT ALL` keep only a sort key. | Other forms, or the value travels as text. |
@@ -67,3 +68,4 @@ That join failed with an internal error on 1,100 by 1,400 rows. Joins that also 
 - A test of a value's text is moved below a window that is partitioned by that value, though `0` and `-0` are one partition. Generated queries put `OFFSET 0` between them.
 - PostgreSQL 15.18 answered one generated query wrongly. Its plan had one hashed subplan in two filters, and the subplan read an outer column; the count for a later outer row fitted an earlier one's value.
   Asked for that row alone, or with `OFFSET 0` in the `EXISTS`, it gives our answer. The grammar can still draw this shape.
+- PostgreSQL 15.18 and 18.6 can [compute `(SELECT x.id)` for the first outer row only](bugs/correlated-with-over-a-shared-one.md).

@@ -29,7 +29,8 @@ differences would have hidden most findings, since valid queries that failed out
 | Only PostgreSQL fails | With the failing values replaced, in six ways, it gives our rows each time that it answers, and at least three times. |
 | Both fail, differently | It raises our SQLSTATE for a part of the query, or for the whole query on one row. |
 
-Other rows are excused in one case. With `HAVING` on a column of grouping sets, PostgreSQL 15 can return rows that fail it, if two sets name one column. There the query is put to version 18, which must give exactly our rows.
+Other rows are excused in two cases. With `HAVING` on a column of grouping sets, PostgreSQL 15 can return rows that fail it, if two sets name one column. There the query is put to version 18, which must give exactly our rows.
+And PostgreSQL can [keep the first value of `(SELECT x.id)`](bugs/correlated-with-over-a-shared-one.md). There it is asked again with `x.id`, and must give exactly our rows.
 
 ## What it found
 

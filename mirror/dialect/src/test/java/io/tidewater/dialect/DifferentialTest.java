@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -299,17 +298,45 @@ class DifferentialTest {
         assertThat(ours.rows()).containsExactly(List.of("500000"));
     }
 
+    /** PostgreSQL computes {@code (SELECT x.id)} here for the first row only, so it is asked with {@code x.id}. */
     @Test
-    @KnownBug(
-            value = "A correlated WITH over one that is read twice gives other rows",
-            failsWith = "the number of rows")
-    void aCorrelatedWithOverASharedOneGivesTheSameRows() {
-        aSetBesideAnIndirectNullMakesAsManyRows("""
+    void aCorrelatedWithOverASharedOneGivesTheRightRows() {
+        String query = """
                 WITH ones(id, a, b, arr) AS (VALUES (1, 1, NULL, NULL::int[]), (2, 1, 3, '{1,NULL}'), (3, 1, 2, '{}'),
                     (4, 2, 2, '{1,NULL}'), (5, NULL, 1, '{1,2}'), (6, NULL, NULL, '{NULL}'), (7, 4, 0, '{1}'))
                 SELECT id FROM ones x WHERE NOT EXISTS (SELECT FROM (
                     WITH w AS (SELECT * FROM (WITH w AS (SELECT * FROM ones) SELECT * FROM w xx WHERE NOT EXISTS (SELECT FROM w yy WHERE xx.b = yy.a)) xx)
-                    SELECT * FROM w xx WHERE xx.id = (SELECT x.id)) xx WHERE xx.arr >= x.arr)""");
+                    SELECT * FROM w xx WHERE xx.id = %s) xx WHERE xx.arr >= x.arr) ORDER BY id""";
+
+        var ours = (Answer.Table) mirror.answer(Probe.of(query.formatted("(SELECT x.id)")), ZoneOffset.UTC);
+
+        assertThat(ours).isEqualTo(Answer.of(postgres, Probe.of(query.formatted("x.id"))));
+        assertThat(ours.rows()).map(List::getFirst).containsExactly("1", "3", "4", "5");
+    }
+
+    /** The rows are enough for several of the engine's threads, whose order differs from one copy to the next. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, b AS v FROM crowd WHERE a = x ORDER BY b LIMIT 50",
+                "SELECT id, b AS v FROM crowd WHERE a = x LIMIT x + 50",
+                "SELECT DISTINCT ON (id % 1000) id, b AS v FROM crowd WHERE a = x",
+                "SELECT id, row_number() OVER (ORDER BY b) AS v FROM crowd WHERE a = x",
+                "SELECT id, last_value(id) OVER (ORDER BY b) AS v FROM crowd WHERE a = x",
+                "SELECT b AS id, string_agg(id::text, ',') AS v FROM crowd WHERE a = x GROUP BY b",
+                "SELECT b AS id, sum(id / 7::float8 * (id % 3 - 1)) AS v FROM crowd WHERE a = x GROUP BY b",
+                "SELECT id, v FROM numbered WHERE a = x"
+            })
+    void allWhoReadACorrelatedWithSeeTheSameRows(String shared) {
+        String query = """
+                WITH numbered AS (SELECT id, a, row_number() OVER (PARTITION BY a ORDER BY b) AS v FROM crowd)
+                SELECT (WITH w AS (%s) SELECT bool_and(p.v IS NOT DISTINCT FROM q.v) FROM w p LEFT JOIN w q USING (id))
+                FROM generate_series(0, 3) x""".formatted(shared);
+        String crowd = "(SELECT id, id % 4 AS a, id % 7 AS b FROM generate_series(1, 150000) id GROUP BY id) c";
+
+        var ours = (Answer.Table) mirror.answer(Probe.of(query.replace("crowd", crowd)), ZoneOffset.UTC);
+
+        assertThat(ours.rows()).map(List::getFirst).containsExactly("t", "t", "t", "t");
     }
 
     @Test

@@ -21,13 +21,13 @@ final class Limits {
         Plan.Arrangement cut = rows.select().arrangement();
         if (cut.limit().constant() instanceof Long limit && limit > ENDLESS) {
             var offsetAlone = new Plan.Arrangement(
-                    cut.distinctOn(), cut.order(), cut.uncut().limit(), cut.offset());
+                    cut.distinctOn(), cut.order(), cut.uncut().limit(), cut.offset(), cut.usual());
             return runnable(functions, rows.arranged(offsetAlone));
         } else if ((cut.limit() instanceof Expr.Constant && cut.offset() instanceof Expr.Constant)
                 || !rows.project(rows.values()).isCorrelated()) {
             return rows;
         }
-        Input all = rows.arranged(cut.uncut()).asInput(functions);
+        Input all = rows.arranged(cut.sorted().uncut()).asInput(functions);
         List<NamedValue> numbered = new ArrayList<>(all.names().columns());
         numbered.add(new NamedValue("", Aggregate.numbering("row_number", all.order())));
         Input input = Rows.of(all.plan(), List.of(), numbered).asInput(functions);

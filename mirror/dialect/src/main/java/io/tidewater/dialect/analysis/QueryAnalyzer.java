@@ -81,18 +81,20 @@ final class QueryAnalyzer {
 
     private Definition plain(Query.CommonTable table, Scope scope) {
         Input rows = analyze(table.query(), scope).asInput(analysis.functions).named(table.name(), table.columns());
-        return Definition.of(rows.refolded(folding -> rows.plan().isVolatile()
-                ? Folding.NEVER
-                : switch (table.inlining()) {
-                    case ALWAYS -> folding;
-                    case IF_READ_ONCE -> folding.doubted();
-                    case NEVER -> Folding.NEVER;
-                }));
+        return Definition.of(
+                table,
+                rows.refolded(folding -> rows.plan().isVolatile()
+                        ? Folding.NEVER
+                        : switch (table.inlining()) {
+                            case ALWAYS -> folding;
+                            case IF_READ_ONCE -> folding.doubted();
+                            case NEVER -> Folding.NEVER;
+                        }));
     }
 
     private record Definition(CommonTable table, Input rows) {
-        static Definition of(Input rows) {
-            return new Definition(new CommonTable(rows.plan()), rows);
+        static Definition of(Query.CommonTable table, Input rows) {
+            return new Definition(new CommonTable(rows.plan(), table.inlining() == Query.Inlining.NEVER), rows);
         }
 
         Input refer() {
@@ -113,7 +115,7 @@ final class QueryAnalyzer {
                 .map(value -> Slot.holding(value.type().plain(), List.of(value)))
                 .toList();
         Plan.Select start = fill(first, slots);
-        var definition = Definition.of(input(start, first).named(table.name(), table.columns()));
+        var definition = Definition.of(table, input(start, first).named(table.name(), table.columns()));
         Rows next = analyze(union.right(), scope.with(table.name(), definition::refer));
         if (definition.table.references() == 0) {
             return Optional.empty();

@@ -56,6 +56,13 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
         return arranged(sorted);
     }
 
+    /** For rows of which only the first are kept. */
+    Rows forCut() {
+        return sequence.whole()
+                ? inSequence()
+                : new Rows(select.arranged(select.arrangement().usually(sequence.keys())), columns, sequence);
+    }
+
     /** A series alone keeps its order without a sort, which would have to wait for its end. */
     private static boolean streamsSeries(Plan plan) {
         return plan instanceof Plan.Series

@@ -339,7 +339,7 @@ final class SelectAnalyzer {
                 new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement),
                 columns,
                 keys.isEmpty() && !windowed ? from.sequence() : Sequence.NONE);
-        return arrangement.isCut() || !distinctOn.isEmpty() ? Limits.runnable(functions, rows.inSequence()) : rows;
+        return arrangement.isCut() || !distinctOn.isEmpty() ? Limits.runnable(functions, rows.forCut()) : rows;
     }
 
     /** PostgreSQL would pick its rows first, and expand them afterward. */

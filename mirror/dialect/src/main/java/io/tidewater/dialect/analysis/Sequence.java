@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param tables primary keys, which keep each row's elements together. Without other keys they are not used.
  * @param whole whether the keys order all rows, and not only those that came from one row
  */
-record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
+public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
     static final Sequence NONE = new Sequence(List.of(), List.of(), false);
 
     private static final Set<String> COLLECTING = Set.of("list", "string_agg", FloatAggregates.FOLD);
@@ -26,7 +26,7 @@ record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
     private static final Set<String> PICKING = Set.of("last_value", "nth_value");
     private static final String ALL_ROWS = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE NO OTHERS";
 
-    static Sequence by(List<SortKey> keys) {
+    public static Sequence by(List<SortKey> keys) {
         return new Sequence(List.of(), keys, true);
     }
 
@@ -53,7 +53,7 @@ record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
     }
 
     /** An order whose ties this breaks. */
-    List<SortKey> after(List<SortKey> order) {
+    public List<SortKey> after(List<SortKey> order) {
         return concat(order, keys);
     }
 
@@ -72,7 +72,7 @@ record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) {
     }
 
     /** Breaks the ties of the windows whose frames that does not change. */
-    Expr inWindows(Expr value) {
+    public Expr inWindows(Expr value) {
         if (!(value instanceof Aggregate call && call.isWindowed())) {
             return value.map(this::inWindows);
         }

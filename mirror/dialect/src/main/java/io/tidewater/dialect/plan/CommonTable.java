@@ -4,12 +4,19 @@ import java.util.List;
 
 /** A query of a WITH clause. A recursive one is referred to before it is complete. */
 public final class CommonTable {
+    private final boolean materialized;
     private Plan plan;
     private boolean recursive;
     private int references;
 
     public CommonTable(Plan plan) {
+        this(plan, false);
+    }
+
+    /** @param materialized whether the query demands that it be computed once */
+    public CommonTable(Plan plan, boolean materialized) {
         this.plan = plan;
+        this.materialized = materialized;
     }
 
     /** Adds the recursive term to the plan that this table started with. */
@@ -33,6 +40,11 @@ public final class CommonTable {
 
     public boolean isRecursive() {
         return recursive;
+    }
+
+    /** Whether PostgreSQL computes it once for all who read it. */
+    public boolean isShared() {
+        return materialized || references > 1;
     }
 
     public int references() {

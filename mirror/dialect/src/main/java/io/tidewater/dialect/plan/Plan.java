@@ -237,9 +237,18 @@ public sealed interface Plan {
         }
     }
 
-    /** Which rows a select keeps, and in what order. A limit or offset of NULL is none. */
-    record Arrangement(List<Expr> distinctOn, List<SortKey> order, Expr limit, Expr offset) {
+    /**
+     * Which rows a select keeps, and in what order. A limit or offset of NULL is none.
+     *
+     * @param usual what is known of the order in which PostgreSQL meets the rows. It is not worth a sort, but one that is
+     *     added must follow it.
+     */
+    record Arrangement(List<Expr> distinctOn, List<SortKey> order, Expr limit, Expr offset, List<SortKey> usual) {
         public static final Arrangement NONE = ordered(List.of());
+
+        public Arrangement(List<Expr> distinctOn, List<SortKey> order, Expr limit, Expr offset) {
+            this(distinctOn, order, limit, offset, List.of());
+        }
 
         public static Arrangement ordered(List<SortKey> order) {
             return new Arrangement(List.of(), order, Expr.nothing(SqlType.INT8), Expr.nothing(SqlType.INT8));
@@ -247,6 +256,16 @@ public sealed interface Plan {
 
         public Arrangement uncut() {
             return new Arrangement(distinctOn, order, NONE.limit, NONE.offset);
+        }
+
+        public Arrangement usually(List<SortKey> keys) {
+            return new Arrangement(distinctOn, order, limit, offset, keys);
+        }
+
+        /** The same, sorted in its usual order too. */
+        public Arrangement sorted() {
+            return new Arrangement(
+                    distinctOn, Stream.concat(order.stream(), usual.stream()).toList(), limit, offset);
         }
 
         public boolean isCut() {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes common tables. The engine loses columns when it flattens a subquery that defines one, so they all stand at the
- * head of the statement. Those that cannot, because they read an outer row, are written out at each use.
+ * head of the statement. Those that cannot, because they read an outer row, are written out at each use, and
+ * {@link Ties} makes the copies agree.
  */
 final class CommonTables {
     /** A chain of tables that each use the last one twice would double at every link. */
@@ -39,6 +40,9 @@ final class CommonTables {
     private final Set<CommonTable> recurring = new HashSet<>();
 
     private final Set<CommonTable> copied = new HashSet<>();
+    /** The tables at the head that a copy reads. */
+    private final Set<CommonTable> readByCopies = new HashSet<>();
+
     private final Map<CommonTable, Integer> depths = new HashMap<>();
     /** The definitions of deep steps, each after those that it reads. */
     private final List<String> parted = new ArrayList<>();
@@ -46,6 +50,7 @@ final class CommonTables {
     /** The recursion within whose rounds a query is being written. */
     private @Nullable CommonTable inRounds;
 
+    private boolean inCopy;
     private int copies;
     private int depth;
     private int partings;
@@ -60,13 +65,16 @@ final class CommonTables {
             return "(SELECT * FROM " + name(table) + " WHERE answer IS NULL)";
         } else if (recurring.contains(table) || isIndependent(table.plan())) {
             depths.merge(table, depth, Math::max);
+            if (inCopy) {
+                readByCopies.add(table);
+            }
             return name(table);
         } else if (++copies > MAX_COPIES) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query is too complex");
         } else if (table.plan().isVolatile()) {
             throw PgException.unsupported("a volatile function in a WITH query that reads an outer row");
         } else if (!table.isRecursive()) {
-            return "(" + plans.query(table.plan()) + ")";
+            return "(" + copy(table.isShared(), () -> plans.query(table.plan())) + ")";
         }
         // The recursion is among the tables that it reads, and the others that read an outer row are written within it.
         table.plan().commonTables().stream()
@@ -74,7 +82,20 @@ final class CommonTables {
                 .filter(plan -> !isIndependent(plan))
                 .forEach(plan -> plan.walk(CommonTables::refuseNesting));
         copied.add(table);
-        return "(WITH RECURSIVE " + definition(table) + " SELECT * FROM " + name(table) + ")";
+        return "(WITH RECURSIVE " + copy(true, () -> definition(table)) + " SELECT * FROM " + name(table) + ")";
+    }
+
+    /** @param shared whether all that is written must give the same rows as its other copies */
+    String copy(boolean shared, Supplier<String> writer) {
+        boolean outer = inCopy;
+        inCopy |= shared;
+        String sql = writer.get();
+        inCopy = outer;
+        return sql;
+    }
+
+    boolean isInCopy() {
+        return inCopy;
     }
 
     /** Writes a grouping or a subquery, as a table of its own if it lies deep. Within a correlated subquery the engine mishandles such a table. */
@@ -195,7 +216,9 @@ final class CommonTables {
 
     private String definition(CommonTable table) {
         if (!table.isRecursive()) {
-            boolean once = table.references() > 1 || table.plan().isVolatile();
+            boolean once = table.references() > 1
+                    || readByCopies.contains(table)
+                    || table.plan().isVolatile();
             return name(table) + (once ? " AS MATERIALIZED (" : " AS NOT MATERIALIZED (") + plans.query(table.plan())
                     + ")";
         }

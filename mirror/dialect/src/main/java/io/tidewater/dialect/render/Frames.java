@@ -18,14 +18,19 @@ final class Frames {
 
     private Frames() {}
 
+    static boolean isIgnoredBy(Aggregate call) {
+        return FRAMELESS.contains(call.function());
+    }
+
     static Aggregate safe(Aggregate call) {
         Aggregate.Window window = call.clauses().window();
-        if (window == null || !window.frame().startsWith(UNSAFE) || FRAMELESS.contains(call.function())) {
+        if (window == null || !window.frame().startsWith(UNSAFE) || isIgnoredBy(call)) {
             return call;
         }
+        boolean hasOwnOrder = !call.clauses().order().isEmpty();
         String function = switch (call.function()) {
-            case "first_value" -> "last_value";
-            case "last_value" -> "first_value";
+            case "first_value" -> hasOwnOrder ? "first_value" : "last_value";
+            case "last_value" -> hasOwnOrder ? "last_value" : "first_value";
             case "nth_value", "list", "string_agg" ->
                 throw PgException.unsupported(
                         "this function over a RANGE from UNBOUNDED PRECEDING to an offset PRECEDING");

@@ -153,15 +153,13 @@ public final class PlanWriter {
                 Rounds.recursionOf(select)
                         .filter(_ -> !outerValues.isWithinCorrelated() && commonTables.canRunInRounds(select))
                         .flatMap(recursion -> stopping(select, recursion))
-                        .orElseGet(() -> select(Partitions.keptApart(select)));
+                        .orElseGet(() ->
+                                select(Partitions.keptApart(commonTables.isInCopy() ? Ties.broken(select) : select)));
             case Plan.Grouping grouping ->
                 commonTables.deeper(
                         grouping,
                         outerValues.isWithinCorrelated(),
-                        () -> CorrelatedTotals.split(grouping, outerValues.isWithinCorrelated()).stream()
-                                .map(this::grouping)
-                                .collect(Collectors.joining(" UNION ALL ")));
-
+                        () -> withTotals(commonTables.isInCopy() ? Ties.broken(grouping) : grouping));
             case Plan.Combination combination -> combination(combination);
             case Plan.Values values -> values(values);
             case Plan.Reference reference -> reference(reference);
@@ -252,6 +250,12 @@ public final class PlanWriter {
 
     private String names(List<Slot> slots) {
         return slots.stream().map(this::use).collect(Collectors.joining(", "));
+    }
+
+    private String withTotals(Plan.Grouping whole) {
+        List<Plan.Grouping> parts = CorrelatedTotals.split(whole, outerValues.isWithinCorrelated());
+        return commonTables.copy(
+                parts.size() > 1, () -> parts.stream().map(this::grouping).collect(Collectors.joining(" UNION ALL ")));
     }
 
     private String grouping(Plan.Grouping grouping) {

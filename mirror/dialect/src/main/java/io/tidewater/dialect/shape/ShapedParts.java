@@ -155,7 +155,8 @@ public final class ShapedParts {
     private Plan refer(Plan.Reference reference) {
         CommonTable table = commonTables.get(reference.table());
         if (table == null) {
-            table = new CommonTable(rewrite(reference.table().plan()));
+            table = new CommonTable(
+                    rewrite(reference.table().plan()), reference.table().isShared());
             commonTables.put(reference.table(), table);
         }
         return new Plan.Reference(table.refer().table(), reference.slots());

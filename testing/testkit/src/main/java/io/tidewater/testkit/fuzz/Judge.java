@@ -22,6 +22,9 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
     /** Version 15 returns rows that fail HAVING when two grouping sets name one column of a subquery under two names. */
     private static final Pattern KNOWN_FAULT = Pattern.compile("(GROUPING SETS|ROLLUP|CUBE) \\([ab(), ]+ HAVING [ab] ");
 
+    /** Versions 15 and 18 can compute such a subquery for the first outer row only, if its test moves into another subquery. */
+    private static final Pattern BARE_COLUMN = Pattern.compile("(?<!ANY |ALL |IN |EXISTS )\\(SELECT (\\w+\\.\\w+)\\)");
+
     private static final Set<String> REFUSALS = Set.of("0A000", "54000", "54001");
     private static final String TIMEOUT = "57014";
     private static final Pattern LITERAL_OR_MARK = Pattern.compile("(\\$?)'((?:[^']|'')*)'|\\?");
@@ -49,15 +52,24 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
         String difference = Verdicts.difference((Table) theirs, (Table) ours, probe.isOrdered(), 0);
         if (!difference.isEmpty()
                 && KNOWN_FAULT.matcher(query.text()).find()
-                && laterPostgres.apply(probe) instanceof Table later
-                && Verdicts.difference(later, (Table) ours, probe.isOrdered(), 0)
-                        .isEmpty()) {
+                && agree(laterPostgres.apply(probe), (Table) ours, probe)) {
             return new Verdict(Outcome.MENDED_IN_LATER_POSTGRES, "HAVING over grouping sets", difference);
+        }
+        String plain = BARE_COLUMN.matcher(query.text()).replaceAll("($1)");
+        if (!difference.isEmpty()
+                && !plain.equals(query.text())
+                && agree(Answer.of(postgres, probe(plain)), (Table) ours, probe)) {
+            return new Verdict(Outcome.POSTGRES_CONTRADICTS_ITSELF, "a stale outer column", difference);
         }
         boolean sameColumns = ((Table) theirs).columns().equals(((Table) ours).columns());
         return difference.isEmpty()
                 ? Verdict.of(Outcome.EQUAL, "")
                 : new Verdict(Outcome.DIFFERENT, sameColumns ? "other rows" : "other columns", difference);
+    }
+
+    private static boolean agree(Answer theirs, Table ours, Probe probe) {
+        return theirs instanceof Table table
+                && Verdicts.difference(table, ours, probe.isOrdered(), 0).isEmpty();
     }
 
     private static Verdict judgeFailure(Answer theirs, Failure ours, OpenErrors errors) {

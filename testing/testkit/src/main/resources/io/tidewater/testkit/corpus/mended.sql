@@ -203,3 +203,8 @@ WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT i FROM r 
 WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 1000) SELECT i, a FROM r JOIN pairs ON id + 995 = i LIMIT 100
 WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 1500) SELECT count(*) FROM (SELECT FROM r JOIN pairs ON id = i % 100 LIMIT 1000 OFFSET 100) s
 WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 1500) SELECT i FROM r JOIN pairs ON id = i LIMIT 5 OFFSET 20
+SELECT id, (WITH w AS (SELECT unnest(ARRAY[9, id, 0]) AS e FROM pairs q WHERE q.id = p.id LIMIT 1) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT unnest(ARRAY[9, id, 0]) AS e FROM pairs q WHERE q.id = p.id LIMIT p.id / p.id) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT g + p.id AS e FROM (SELECT generate_series(9, 1, -1) AS g LIMIT 1) s) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT array_agg(id) AS ids, array_agg(-id) AS negated FROM pairs q WHERE q.id <= p.id) SELECT a.ids[1] + b.negated[1] FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT id, first_value(id) OVER (ORDER BY id RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS v FROM pairs q WHERE q.id <= p.id) SELECT sum(a.v + b.id) FROM w a, w b) FROM pairs p

@@ -1,0 +1,18 @@
+# Two readers of one correlated `WITH` query saw different rows
+
+**Found by** a model that read `CommonTables` while tracing [another difference](correlated-with-over-a-shared-one.md).
+
+**How it showed.** `(WITH w AS (SELECT * FROM t WHERE a = x.a ORDER BY b LIMIT 1) SELECT count(*) FROM w p JOIN w q USING (id))` gave 0 on a table of two million rows with ties in `b`.
+So it went with `DISTINCT ON`, `row_number`, `last_value`, `string_agg` and sums of floats. Generated queries missed it, since their tables are small and their orders left no ties.
+
+**Cause.** A `WITH` query that reads an outer row is written out at each use, and each copy chose among ties by the order of its threads. An uncorrelated `WITH` query that only such a copy read counted as read once, and was computed twice as well.
+The input of a correlated `ROLLUP` is copied in the same way.
+
+**Fix.** Within a copy, `Ties` orders limits, `DISTINCT ON`, windows and the aggregates that depend on order by all that the step reads. What a copy reads at the head of the statement is materialized.
+A `ROWS` frame with `EXCLUDE GROUP` or `TIES` gets `0A000` there, since more keys would change its peers.
+
+**Tests.** `DifferentialTest.allWhoReadACorrelatedWithSeeTheSameRows`, whose eight forms all gave false before. The last lines of `corpus/mended.sql` hold that a known order still comes first. The generator's `open_rows` compares such a query with itself.
+
+**Cost.** These steps sort by more keys, and read all the columns that the `WITH` query selects. Their ordered aggregates hold a group's rows in memory.
+
+**Not covered.** Rows that are alike in all that a step reads can still swap places between two windows of different orders.
