@@ -1,11 +1,15 @@
-# The audit blames a table that is right
+# The audit blamed a table that was right
 
-**Found by** a tester (a model) who tried pairs of overlapping DDL, and by a model that checked the promises. **Open.** Neither saw a wrong answer, and no fix has been tried.
+**Found by** a tester (a model) who tried pairs of overlapping DDL, and by a model that checked the promises. Neither saw a wrong answer.
 
-**A dropped subpartition.** If it is dropped while weakly locking DDL on its table is open, the audit reports other partitions, and the table is copied again. The description that commits last probably still has the partition.
-`OverlappingDdlTest.droppingASubpartitionBesideOpenDdlCopiesNothing` is a `@KnownBug`.
+**A removed subpartition.** If it was dropped while weakly locking DDL on its table was open, the table was copied again. Dropping or detaching a partition locks only its own parent, so the description that committed last still had it.
+A drop now counts as the table's last change. A description that could not see the last change loses the partitions that the mirror lacks, unless its transaction has locked them.
+`OverlappingDdlTest.takingAwayASubpartitionBesideOpenDdlCopiesNothing` failed before, at its drop, on 15 and 18.
 
-**A capture node that wakes.** After a pause in which another took over, it logged differences in tables and counted repairs, 0.3 s before it gave up the lead. By reading, its successor had deleted the receipts of the commits that it still held, so their DDL looked unseen.
-Checking that the slot has not passed the commit in hand should mend it. It has no test.
+**A capture node that wakes.** After a pause in which another took over, it logged differences in tables and counted repairs. Its successor had deleted the receipts of the commits that it still held, so their DDL looked unseen.
+Before a repair, the audit now checks that the slot has not passed the commit in hand, and resumes if it has.
+`AuditTest.aNodeThatWakesAfterAnotherTookOverBlamesNoTable` failed before, on 15 and 18. It drives the audit of the stale node directly, and pauses no process.
+
+**Cost.** The notice `dropped` has the new field `writer`.
 
 Also seen: during a new copy of everything, the leading node went on listing its earlier "Capture has stopped" for over 30 s.

@@ -10,6 +10,6 @@
 
 **Test.** `OverlappingDdlTest`, whose cases all failed before.
 
-**Cost.** Notices and capture's catalog have new fields, and older ones are read without them. The name of a column's type can still be stale for a moment, until the table is described afresh.
+**Cost.** Notices and capture's catalog have new fields, and older ones are read without them. An enum's name [followed later](enum-stale-under-an-old-snapshot.md).
 
-**Tried to break it.** About 200 random pairs of overlapping DDL on PostgreSQL 15 and 18 gave no wrong rows. Views over a renamed enum or schema were refused, which is a bug of its own. A partition that is dropped while DDL on its root is open makes the audit copy the table again. A schema that is renamed into an exclusion [broke it](renamed-schema-leaks-new-table.md).
+**Tried to break it.** About 200 random pairs of overlapping DDL on PostgreSQL 15 and 18 gave no wrong rows. Views over a renamed enum or schema were refused, which is a bug of its own. A partition that is dropped while DDL on its root is open [made the audit copy the table again](audit-blames-a-right-table.md). A schema that is renamed into an exclusion [broke it](renamed-schema-leaks-new-table.md).

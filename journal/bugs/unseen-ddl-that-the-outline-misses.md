@@ -16,8 +16,8 @@ Tests then showed the same for a table that left the publication for a moment, f
 **Cost.** Each look also reads the catalogs of types, functions and views, which was not timed. Descriptions have the new field `ties`, the stored catalog `sightings`, and receipts `files` and `types`.
 Some new objects have columns of `regclass` and its kin refilled, as the manual lists.
 
-**Open.** Narrowing `publish` for a moment still loses writes (`andOneWhosePublicationIsNarrowedUnseenForAMoment`, a known bug). With the publication's `xmin` among the ties that was found, but any write to that row then had every table copied.
-`AuditTest` and `PostgresIT` plant their damage in that way, and the first failed, so the attempt was taken back.
+**Narrowing `publish` for a moment** lost writes too. The `xmin` of the publication's row is now recorded at the installation, with those of the event triggers, and checked before commits are published. `andOneWhosePublicationIsNarrowedUnseenForAMoment` failed before.
+Any write to that row costs a new copy of everything, a change of its owner too. An earlier attempt with that `xmin` was taken back, because tests plant their damage in that way. They now record the new one.
 
-An object that is created, named in a row and dropped between two looks leaves no trace in the catalog. Nor can a rename be told if it is in the creating transaction, or is that of a new schema, or a move to another schema.
+**Open.** An object that is created, named in a row and dropped between two looks leaves no trace in the catalog. Nor can a rename be told if it is in the creating transaction, or is that of a new schema, or a move to another schema.
 `aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw` is a known bug. Refilling at every new object would not find the drop either, and was not built.

@@ -164,6 +164,7 @@ class PostgresIT {
                 DO $$ BEGIN PERFORM %1$s.begin_own_ddl(); END $$;
                 ALTER PUBLICATION %1$s SET (publish = 'insert');
                 UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid = 7;
-                ALTER PUBLICATION %1$s SET (publish = 'insert, update, delete, truncate')""".formatted(publication));
+                ALTER PUBLICATION %1$s SET (publish = 'insert, update, delete, truncate');
+                DO $$ BEGIN PERFORM %1$s.keep('triggers_as_installed', %1$s.trigger_versions()); END $$""".formatted(publication));
     }
 }

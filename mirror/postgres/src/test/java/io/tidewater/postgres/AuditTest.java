@@ -1,15 +1,20 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.capture.ResumeRequest;
 import io.tidewater.objects.CreateResult;
+import io.tidewater.postgres.audit.Auditor;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.testkit.Eventually;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -55,10 +60,7 @@ class AuditTest extends OnEachVersion {
         rig.start();
         int sound = MirrorRig.table(rig.settled(), "sound").id();
         rig.stopCapture();
-        // For as long as the publication passes on nothing, which only a write to the catalog can hide.
-        rig.sql("UPDATE pg_publication SET pubinsert = false, pubupdate = false, pubdelete = false");
-        damage.forEach((table, sql) -> rig.sql(sql.formatted(table)));
-        rig.sql("UPDATE pg_publication SET pubinsert = true, pubupdate = true, pubdelete = true");
+        damage.forEach((table, sql) -> rig.unpublished(sql.formatted(table)));
         rig.expectRepairs();
         rig.startCapture();
         awaitRepairs(damage.size());
@@ -124,10 +126,7 @@ class AuditTest extends OnEachVersion {
         rig.start();
         int sound = MirrorRig.table(rig.settled(), "sound").id();
         rig.stopCapture();
-        rig.sql(
-                "UPDATE pg_publication SET pubdelete = false",
-                "DELETE FROM keyed WHERE id = 7; DELETE FROM bag WHERE id = 7",
-                "UPDATE pg_publication SET pubdelete = true");
+        rig.unpublished("DELETE FROM keyed WHERE id = 7; DELETE FROM bag WHERE id = 7");
         ObjectNode old = Json.MAPPER.valueToTree(storedCatalog());
         var bytes = new ByteArrayOutputStream();
         try (var out = new GZIPOutputStream(bytes)) {
@@ -142,6 +141,33 @@ class AuditTest extends OnEachVersion {
         assertThat(MirrorRig.table(rig.assertMirrored(), "sound").id()).isEqualTo(sound);
         rig.stopCapture();
         assertThat(storedCatalog().unproven()).contains(Set.of());
+    }
+
+    @Test
+    void aNodeThatWakesAfterAnotherTookOverBlamesNoTable() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        var asleep = new Catalog(storedCatalog(), null); // It must write nothing.
+        long inHand = rig.endOfLog();
+        rig.sql("ALTER TABLE t ADD n int");
+        rig.startCapture();
+        Database database = Database.of(rig.config());
+        try (var receipts = new Receipts(database);
+                var auditor = new Auditor(rig.config(), database, receipts, asleep,
+                        new Housekeeper(database, Attributes.NONE, () -> {}), null)) {
+            receipts.connect();
+            Eventually.until("the other node has outlived the receipts of the DDL", () -> {
+                rig.sql("CHECKPOINT");
+                rig.caughtUp();
+                Receipts.tend(receipts.link());
+                return receipts.writers().isEmpty();
+            });
+
+            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand)).isInstanceOf(ResumeRequest.class);
+            assertThat(auditor.repairs()).isZero();
+        }
     }
 
     private String catalogKey() {

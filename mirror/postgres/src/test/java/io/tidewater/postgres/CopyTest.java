@@ -71,6 +71,39 @@ class CopyTest extends OnEachVersion {
         rig.assertMirrored();
     }
 
+    /** PostgreSQL prints a label as it is now, however old the snapshot. */
+    @Test
+    void aLabelThatIsRenamedDuringACopyDoesNotArriveBeforeItsCommit() {
+        rig.sql("CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t AS SELECT 'calm'::mood");
+        gate = rig.holdCopy("t", 0);
+        rig.install();
+        rig.startCapture();
+        String readers = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query ^@ 'COPY (SELECT CASE' AND state = 'active'";
+        Eventually.until("the copy has its snapshot", () -> !rig.query(readers).isEmpty());
+        rig.caughtUp();
+        String sender = rig.query("SELECT active_pid FROM pg_replication_slots WHERE database = current_database()")
+                .getFirst();
+        long beforeRename;
+        rig.sql("COPY (SELECT WHERE false) TO PROGRAM 'kill -STOP %s'".formatted(sender));
+        try {
+            rig.tick();
+            beforeRename = rig.endOfLog();
+            rig.sql("ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'");
+            gate.open();
+            Eventually.until("the rows are read", () -> rig.query(readers).isEmpty());
+            rig.sql("SELECT pg_sleep(0.3)"); // Time enough to pass them on too early.
+        } finally {
+            rig.sql("COPY (SELECT WHERE false) TO PROGRAM 'kill -CONT %s'".formatted(sender));
+        }
+        rig.assertMirrored();
+
+        Snapshot then = rig.at(beforeRename);
+        assertThat(then.tables())
+                .filteredOn(table -> MirrorRig.isReadable(then, table))
+                .flatMap(table -> MirrorRig.rows(then, table))
+                .doesNotContain("serene");
+    }
+
     @Test
     void tablesThatAreReadAheadKeepTheChangesThatReachThemMeanwhile() {
         int tables = 30;

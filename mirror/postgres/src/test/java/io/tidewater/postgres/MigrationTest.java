@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Sets;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
@@ -13,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -261,6 +263,7 @@ class MigrationTest extends OnEachVersion {
     void maintenanceAfterUnreadDdlHasNothingReadAgain() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
         rig.sql("CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u TABLE t; CREATE TABLE other (id int)");
+        rig.sql("CREATE TABLE chained (LIKE t INCLUDING ALL); INSERT INTO chained TABLE t");
         rig.start();
         rig.settled();
         rig.stopCaptureButKeepItsDisk();
@@ -268,6 +271,7 @@ class MigrationTest extends OnEachVersion {
         long inserted = rig.endOfLog();
         rig.sql("ALTER TABLE t ALTER c SET NOT NULL", "VACUUM FULL t");
         rig.sql("ALTER TABLE u ALTER c TYPE bigint", "REINDEX TABLE u");
+        rig.sql("ALTER TABLE chained ALTER c TYPE bigint", "ALTER TABLE chained ALTER c SET NOT NULL", "VACUUM FULL chained");
         rig.startCapture();
         rig.assertMirrored();
 
@@ -368,12 +372,10 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Writes are missed while the publication's options are narrowed unseen", failsWith = "public.t")
     void andOneWhosePublicationIsNarrowedUnseenForAMoment() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
         rig.start();
         rig.settled();
-        rig.expectRepairs();
         String alter = "ALTER PUBLICATION " + Database.of(rig.config()).name();
         rig.unannounced("# SET (publish = ''); UPDATE t SET c = 3; # SET (publish = 'insert, update, delete, truncate')"
                 .replace("#", alter));
@@ -466,24 +468,63 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "Unread DDL that rewrites the same column hides an unseen rewrite until it is read",
-            failsWith = "old values are served")
-    void norDoesALaterRewriteOfTheSameColumn() {
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1); CREATE TABLE other (id int)");
+    void unreadDdlDoesNotHideWhatWentUnseenBeforeIt() {
+        String rewrite = "ALTER TABLE # ALTER c TYPE int USING c * 100";
+        String addColumn = "ALTER TABLE # ADD d int";
+        record Case(String earlier, String unseen, String later) {}
+        Map<String, Case> cases = Map.of(
+                "retyped", new Case("", rewrite, "ALTER TABLE # ALTER c TYPE bigint"),
+                "narrowed", new Case("", rewrite, "ALTER TABLE # DROP c"),
+                "attached", new Case("", rewrite, "ALTER TABLE parent ATTACH PARTITION # DEFAULT"),
+                "chained", new Case("ALTER TABLE # ALTER b TYPE bigint", rewrite, "ALTER TABLE # ALTER c TYPE bigint"),
+                "idle", new Case("ALTER TABLE # SET (fillfactor = 90)", rewrite, "ALTER TABLE # ALTER c TYPE bigint"),
+                "swapped", new Case("", "ALTER TABLE # RENAME c TO x; ALTER TABLE # RENAME b TO c", addColumn),
+                "replaced", new Case("", "ALTER TABLE # DROP c, ADD c int", addColumn),
+                "labelled", new Case("", "ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'", addColumn),
+                "p", new Case("", "DROP TABLE p1", addColumn));
+        rig.sql(PARTED, """
+                CREATE TABLE parent (id int PRIMARY KEY, b int, c int) PARTITION BY LIST (id); CREATE TABLE other (id int);
+                CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE labelled AS SELECT 'calm'::mood""");
+        Sets.difference(cases.keySet(), Set.of("labelled", "p"))
+                .forEach(name -> rig.sql(
+                        "CREATE TABLE # (LIKE parent INCLUDING ALL); INSERT INTO # VALUES (1, 2, 3)".replace("#", name)));
         rig.start();
+        rig.settled();
         rig.stopCaptureButKeepItsDisk();
-        rig.unannounced("ALTER TABLE t ALTER c TYPE int USING c * 100");
+        cases.forEach((name, it) -> rig.sql(it.earlier().replace("#", name)));
+        cases.forEach((name, it) -> rig.unannounced(it.unseen().replace("#", name)));
         rig.sql("INSERT INTO other VALUES (1)");
         long inserted = rig.endOfLog();
-        rig.sql("ALTER TABLE t ALTER c TYPE bigint");
+        cases.forEach((name, it) -> rig.sql(it.later().replace("#", name)));
+        rig.expectRepairs();
         rig.startCapture();
         rig.assertMirrored();
 
-        Snapshot then = rig.at(inserted);
-        assertThat(MirrorRig.isReadable(then, MirrorRig.table(then, "t")))
-                .as("old values are served")
-                .isFalse();
+        assertThat(readableAt(inserted)).containsExactlyInAnyOrder("other", "parent");
+    }
+
+    @Test
+    @KnownBug(value = "The catalog keeps no trace of unseen DDL once later DDL has undone it", failsWith = "gone")
+    void norDoesTheDropOfItsTable() {
+        rig.sql("CREATE TABLE gone (id int PRIMARY KEY, c int); INSERT INTO gone VALUES (1, 1); CREATE TABLE other (id int)");
+        rig.start();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unannounced("ALTER TABLE gone ALTER c TYPE int USING c * 100");
+        rig.sql("INSERT INTO other VALUES (1)");
+        long inserted = rig.endOfLog();
+        rig.sql("DROP TABLE gone");
+        rig.startCapture();
+        rig.assertMirrored();
+
+        assertThat(readableAt(inserted)).containsExactly("other");
+    }
+
+    private List<String> readableAt(long placeInLog) {
+        Snapshot then = rig.at(placeInLog);
+        return then.tables().stream()
+                .filter(table -> MirrorRig.isReadable(then, table))
+                .map(TableSchema::name)
+                .toList();
     }
 
     @Test

@@ -277,6 +277,14 @@ final class MirrorRig implements AutoCloseable {
                 .formatted(Database.of(config).name(), ddl));
     }
 
+    /** Makes changes that the stream does not bring, and wipes out the trace that this leaves. */
+    void unpublished(String changes) {
+        sql("""
+                UPDATE pg_publication SET pubinsert = false, pubupdate = false, pubdelete = false; %s;
+                UPDATE pg_publication SET pubinsert = true, pubupdate = true, pubdelete = true;
+                SELECT %s.keep('triggers_as_installed', %2$s.trigger_versions())""".formatted(changes, Database.of(config).name()));
+    }
+
     /** The mirror once it holds every commit so far, and every table can be read. */
     Snapshot settled() {
         var settled = new AtomicReference<Snapshot>();

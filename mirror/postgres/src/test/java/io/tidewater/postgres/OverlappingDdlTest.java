@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,20 +47,68 @@ class OverlappingDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "The description that commits last still has the dropped partition",
-            failsWith = "differences that the audit found")
-    void droppingASubpartitionBesideOpenDdlCopiesNothing() throws Exception {
+    void takingAwayASubpartitionBesideOpenDdlCopiesNothing() throws Exception {
         rig.sql("""
                 CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
                 CREATE TABLE s.low PARTITION OF s.t FOR VALUES FROM (0) TO (10);
                 CREATE TABLE s.high PARTITION OF s.t FOR VALUES FROM (10) TO (40) PARTITION BY RANGE (id);
-                CREATE TABLE s.leaf PARTITION OF s.high FOR VALUES FROM (10) TO (20); INSERT INTO s.t VALUES (1), (11)""");
+                CREATE TABLE s.leaf PARTITION OF s.high FOR VALUES FROM (10) TO (20);
+                CREATE TABLE s.last PARTITION OF s.high FOR VALUES FROM (20) TO (30); INSERT INTO s.t VALUES (1), (11), (21)""");
         rig.start();
-        rig.settled();
-        try (Connection slow = begin("ALTER TABLE ONLY s.t ALTER note SET STATISTICS 500")) {
-            rig.sql("SET lock_timeout = '20s'; DROP TABLE s.leaf");
-            rig.caughtUp();
+        int id = table(rig.settled(), "s.t").id();
+        for (String removal : List.of("DROP TABLE s.leaf", "ALTER TABLE s.high DETACH PARTITION s.last")) {
+            try (Connection slow = begin("ALTER TABLE ONLY s.t ALTER note SET STATISTICS 500")) {
+                rig.sql("SET lock_timeout = '20s'; " + removal);
+                rig.caughtUp();
+                Snapshot mirror = commitWhileCaptureIsDown(slow);
+                assertThat(MirrorRig.rows(mirror, table(mirror, "s.t"))).isEqualTo(rig.query("TABLE s.t"));
+            }
+            assertThat(table(rig.assertMirrored(), "s.t").id()).isEqualTo(id);
+        }
+    }
+
+    @Test
+    void anEnumHasItsNameAndLabelsWhateverAnOldSnapshotSaw() throws Exception {
+        record Overlap(String old, String meanwhile, String result) {}
+        List<Overlap> overlaps = List.of(
+                new Overlap("ALTER TABLE t# ADD n int", "ALTER TYPE s#.e RENAME TO f", "enum('a') s#.f"),
+                new Overlap("ALTER TABLE t# ADD n int", "ALTER SCHEMA s# RENAME TO r#", "enum('a') r#.e"),
+                new Overlap("ALTER TYPE s#.e ADD VALUE 'c'", "ALTER TYPE s#.e ADD VALUE 'b'", "enum('a','b','c') s#.e"),
+                new Overlap("ALTER TYPE s#.f ADD VALUE 'c'", "ALTER TYPE s#.e RENAME TO f", "enum('a','c') s#.f"),
+                new Overlap("ALTER TYPE s#.e RENAME TO f", "ALTER TYPE s#.e ADD VALUE 'b'", "enum('a','b') s#.f"),
+                new Overlap("ALTER SCHEMA s# RENAME TO r#", "ALTER TYPE s#.e RENAME TO f", "enum('a') r#.f"),
+                new Overlap("ALTER TYPE s#.e RENAME VALUE 'b' TO 'c'", "ALTER TYPE s#.e RENAME VALUE 'a' TO 'b'", "enum('c') s#.e"),
+                new Overlap("ALTER TYPE s#.f RENAME TO g", "ALTER TYPE s#.e RENAME TO f", "enum('a') s#.g"),
+                new Overlap(
+                        "ALTER TABLE t# ADD n int",
+                        "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TYPE s#.e ADD VALUE 'b'; COMMIT",
+                        "enum('a','b') s#.e"));
+        rig.start();
+        for (Overlap overlap : overlaps) {
+            UnaryOperator<String> own = text -> text.replace("#", Integer.toString(overlaps.indexOf(overlap)));
+            rig.sql(own.apply("CREATE SCHEMA s#; CREATE TYPE s#.e AS ENUM ('a'); CREATE TABLE t# (l s#.e PRIMARY KEY)"));
+            try (Connection slow = begin("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT")) {
+                rig.sql(own.apply(overlap.meanwhile()));
+                rig.caughtUp();
+                slow.createStatement().execute(own.apply(overlap.old()));
+                TableSchema table = table(commitWhileCaptureIsDown(slow), own.apply("public.t#"));
+                assertThat(table.sourceColumns().getFirst().type().sourceName())
+                        .as("%s", overlap)
+                        .isEqualTo(own.apply(overlap.result()));
+            }
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    @KnownBug(value = "Renaming a schema keeps its tables locked until the commit", failsWith = "lock timeout")
+    void anOpenRenameOfASchemaDoesNotHoldUpDdlOnItsTables() throws Exception {
+        rig.sql("""
+                CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY) PARTITION BY LIST (id);
+                CREATE TABLE s.part (id int PRIMARY KEY)""");
+        rig.start();
+        try (Connection slow = begin("ALTER SCHEMA s RENAME TO moved")) {
+            rig.sql("SET lock_timeout = '500ms'; ALTER TABLE s.t ATTACH PARTITION s.part DEFAULT");
             slow.commit();
         }
         rig.assertMirrored();

@@ -100,11 +100,9 @@ class RetypedGeneratedColumnsTest extends OnEachVersion {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, %s); INSERT INTO t VALUES (1, 19.99)".formatted(COLUMNS));
         rig.start();
         rig.assertDigestsMatch();
-        // Only writes to the catalog can keep this from the log.
-        rig.sql(
-                "UPDATE pg_publication SET pubupdate = false; UPDATE pg_attribute SET attgenerated = '' WHERE attname = 'tax';"
-                        + "UPDATE t SET tax = 9; UPDATE pg_attribute SET attgenerated = 's' WHERE attname = 'tax';"
-                        + "UPDATE pg_publication SET pubupdate = true");
+        rig.unpublished("""
+                UPDATE pg_attribute SET attgenerated = '' WHERE attname = 'tax'; UPDATE t SET tax = 9;
+                UPDATE pg_attribute SET attgenerated = 's' WHERE attname = 'tax'""");
         assertThatThrownBy(rig::assertDigestsMatch).hasMessageContainingAll("miscomputed columns", "tax");
 
         rig.stopCapture();

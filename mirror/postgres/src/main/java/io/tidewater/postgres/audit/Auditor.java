@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Settings;
+import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Link;
@@ -79,6 +80,7 @@ public final class Auditor implements AutoCloseable {
 
     private int changersBeforeRound;
     private boolean hasLooked;
+    private long commitInHand;
 
     /** By oid. */
     private final Map<Long, String> repairing = new TreeMap<>();
@@ -123,6 +125,7 @@ public final class Auditor implements AutoCloseable {
 
     /** Called at the end of every transaction that is passed on. */
     public void excludeUnseenDdl(long endOfCommit) {
+        commitInHand = endOfCommit;
         unseenDdl.beforeCommit(endOfCommit);
         hasLooked = true;
     }
@@ -184,6 +187,9 @@ public final class Auditor implements AutoCloseable {
     }
 
     private void repair(MirroredTable table, String damage) {
+        if (receipts.areOvertaken(commitInHand)) {
+            throw new ResumeRequest("another capture node has read further");
+        }
         String sentence =
                 "The audit found that %s differs from the source in %s. It is not served until it has been copied again."
                         .formatted(table.source(), damage);

@@ -2,25 +2,33 @@ package io.tidewater.postgres.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Multimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.tables.SourceColumn;
 import io.tidewater.postgres.tables.SourceTable;
 import io.tidewater.postgres.tables.Ties;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table as {@code outline} in {@code outline.sql} gives it.
  *
  * @param key the primary key, even if the mirror cannot use it
- * @param makers by leaf, the transaction that made its file, or a later one
+ * @param attached whether it is a partition now
+ * @param detaching whether one of its partitions is being detached concurrently
+ * @param columnWriters by number, the transactions that last wrote a column and its default, for dropped ones too
+ * @param labelWriters by oid, the same for the enum labels among its spellings
  * @param columns by number, those that are not mirrored too
  * @param namesake the relation that now has the name under which the mirror knows the table
  */
@@ -30,13 +38,16 @@ record Outline(
         Ties ties,
         List<Integer> key,
         Map<Long, Long> files,
-        Map<Long, Long> makers,
+        boolean attached,
+        boolean detaching,
+        Map<Integer, Set<Long>> columnWriters,
+        Map<Long, Long> labelWriters,
         Map<Integer, Column> columns,
         Map<Long, String> spellings,
         Optional<Long> namesake) {
     record Column(String name, long type, int typmod, long stamp) {}
 
-    /** By oid, those of these tables that are still tables of their own. */
+    /** By oid, those of these tables that still exist. */
     static Map<Long, Outline> of(Link link, List<SourceTable> tables) {
         Map<Long, Outline> outlines = new HashMap<>();
         link.query(
@@ -82,21 +93,29 @@ record Outline(
     }
 
     /**
-     * The numbers of the known columns that may have been rewritten by none of these transactions.
+     * The part of its {@link #damage} that cannot be the work of DDL whose notices are on their way.
      *
-     * <p>Nothing rewrote a column after its last definition, nor before, if that one's writer still found the known files.
-     *
-     * @param writers each with the files that it found
-     * @param replaced by leaf, the known files that are gone
+     * @param awaited the relations that those name
+     * @param writers the transactions that have written notices
      */
-    Set<Integer> rewrittenWithout(Multimap<Long, Long> writers, SourceTable known, Map<Long, Long> replaced) {
-        boolean filesAreTheirs = replaced.keySet().stream().map(makers::get).allMatch(writers::containsKey);
-        return redefined(known).stream()
-                .filter(number -> Optional.ofNullable(columns.get(number))
-                        .filter(now -> !filesAreTheirs || !writers.containsKey(now.stamp()))
-                        .filter(now -> !writers.get(now.stamp()).containsAll(replaced.values()))
-                        .isPresent())
-                .collect(Collectors.toSet());
+    Optional<String> unexplainedDamage(SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers) {
+        Stream<Set<Long>> ofColumns = Stream.concat(
+                        known.columns().stream().filter(column -> !keeps(column)).map(SourceColumn::number),
+                        IntStream.rangeClosed(known.lastColumnNumber() + 1, lastColumnNumber).boxed())
+                .map(number -> columnWriters.getOrDefault(number, Set.of()));
+        Stream<Set<Long>> ofLabels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
+                .flatMap(oid -> Stream.ofNullable(labelWriters.get(oid)))
+                .map(Set::of);
+        if (Stream.concat(ofColumns, ofLabels).anyMatch(ids -> Collections.disjoint(ids, writers.get()))) {
+            return Optional.of("its columns");
+        }
+        Set<Long> leaves = Set.copyOf(known.leaves());
+        boolean mayMoveUnnamed = attached
+                || detaching
+                || known.partitions().stream().anyMatch(it -> !leaves.contains(it.oid()) && awaited.contains(it.oid()));
+        return mayMoveUnnamed || awaited.containsAll(Sets.symmetricDifference(leaves, files.keySet()))
+                ? Optional.empty()
+                : Optional.of("its partitions");
     }
 
     /** The numbers of the known columns whose definitions have been written since. */

@@ -1,6 +1,7 @@
 package io.tidewater.postgres.audit;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -14,7 +15,6 @@ import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.SourceTable;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * commit waits for a look at the source's catalog that began after it. One look serves all the log up to then.
  *
  * <p>That catalog is ahead of the stream. A table for which notices are on their way is therefore judged in full once they have
- * come. It runs on capture's thread.
+ * come, and after each of them for what the rest cannot explain. It runs on capture's thread.
  */
 final class UnseenDdl {
     private static final Duration LEAST_REST = Duration.ofMillis(20);
@@ -53,15 +53,15 @@ final class UnseenDdl {
     private final BiConsumer<MirroredTable, String> onDamage;
     private final UnseenObjects objects;
 
-    /** By a table's oid, the place of the last notice that it waits for. */
-    private final Map<Long, Long> putOff = new HashMap<>();
+    /** By a table's oid, the places of the notices that it waits for. */
+    private final Multimap<Long, Long> putOff = HashMultimap.create();
 
     private Map<Long, Long> versions = Map.of();
     private @Nullable Long sumOfVersions;
     private String snapshot = "";
     private long lookedThrough;
     private long leastWorkNanos = Duration.ofMillis(1).toNanos();
-    private long judgedRevision;
+    private long judgedNotice;
     private long restedNanos = System.nanoTime();
 
     UnseenDdl(
@@ -76,7 +76,7 @@ final class UnseenDdl {
     /** What it changes commits with this transaction. */
     void beforeCommit(long endOfCommit) {
         if (endOfCommit <= receipts.firstPlace()
-                || (endOfCommit <= lookedThrough && judgedRevision == catalog.revision())) {
+                || (endOfCommit <= lookedThrough && judgedNotice == receipts.lastBrought())) {
             return;
         }
         Set<Long> due = endOfCommit > lookedThrough ? look(endOfCommit) : new HashSet<>();
@@ -88,7 +88,7 @@ final class UnseenDdl {
         if (!due.isEmpty()) {
             judge(due, endOfCommit);
         }
-        judgedRevision = catalog.revision();
+        judgedNotice = receipts.lastBrought();
     }
 
     /** The oids of the tables that may have changed since the last look. */
@@ -154,32 +154,36 @@ final class UnseenDdl {
                         .toList());
         // After the outlines, so that it has the notices of all DDL that they show.
         Multimap<Long, Long> awaited = receipts.awaited(endOfCommit);
-        Supplier<Multimap<Long, Long>> writers = Suppliers.memoize(receipts::writers);
+        Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
             List<Long> leaves = table.map(it -> it.source().leaves()).orElse(List.of());
-            putOff.remove(oid);
             Stream<Long> spellings =
                     table.filter(it -> !it.source().spellings().isEmpty()).map(_ -> SPELLINGS).stream();
-            Streams.concat(Stream.of(oid), leaves.stream(), spellings)
+            putOff.replaceValues(oid, Streams.concat(Stream.of(oid), leaves.stream(), spellings)
                     .flatMap(part -> awaited.get(part).stream())
-                    .max(Long::compare)
-                    .ifPresent(place -> putOff.put(oid, place));
+                    .toList());
+            Outline now = outlines.get(oid);
             // A description by an older version has no files, and is about to be replaced.
-            if (table.isPresent() && !putOff.containsKey(oid) && catalog.files().knowsAll(leaves)) {
-                compare(table.get(), outlines.get(oid));
-            } else if (table.isPresent() && outlines.containsKey(oid)) {
-                suspectRewrite(table.get(), outlines.get(oid), writers);
+            if (table.isEmpty() || !catalog.files().knowsAll(leaves)) {
+                continue;
+            }
+            if (!putOff.containsKey(oid)) {
+                compare(table.get(), now);
+            } else if (now != null) {
+                now.unexplainedDamage(table.get().source(), awaited.keySet(), writers)
+                        .ifPresentOrElse(
+                                damage -> onDamage.accept(table.get(), damage),
+                                () -> suspectRewrite(table.get(), now, endOfCommit));
             }
         }
     }
 
-    /** The notices that are on their way explain only what their own transactions wrote. */
-    private void suspectRewrite(MirroredTable table, Outline now, Supplier<Multimap<Long, Long>> writers) {
+    /** A file never comes back. So if DDL that is on its way still found the known ones, nothing was rewritten before it. */
+    private void suspectRewrite(MirroredTable table, Outline now, long endOfCommit) {
         Map<Long, Long> replaced = catalog.files().replaced(table.source().leaves(), now.files());
-        Set<Integer> columns =
-                replaced.isEmpty() ? Set.of() : now.rewrittenWithout(writers.get(), table.source(), replaced);
-        if (!columns.isEmpty()) {
+        Set<Integer> columns = now.redefined(table.source());
+        if (!replaced.isEmpty() && !columns.isEmpty() && !receipts.awaitedDdlFound(replaced.values(), endOfCommit)) {
             catalog.refill(table, columns, REWRITTEN);
         }
     }
@@ -191,7 +195,7 @@ final class UnseenDdl {
     /** Nothing is read for a table until its description has come, and that starts a refill over. */
     private void compare(MirroredTable table, @Nullable Outline now) {
         SourceTable known = table.source();
-        if (now == null) {
+        if (now == null || now.attached()) {
             requests.announce(known.oid());
             onDamage.accept(table, "that it is no table of its own there");
             return;

@@ -95,13 +95,13 @@ final class UnseenObjects {
                                 row.getLong(1), row.getLong(2), row.getString(3), row.getString(4), List.of((String[])
                                         row.getArray(5).getArray())))
                 .forEach(view -> views.put(view.oid(), view));
-        Supplier<Multimap<Long, Long>> writers = Suppliers.memoize(receipts::writers);
+        Supplier<Set<Long>> writers = Suppliers.memoize(receipts::writers);
         Supplier<Multimap<Long, Long>> awaited = Suppliers.memoize(() -> receipts.awaited(endOfCommit));
         for (SourceView known : SourceView.all(catalog.database())) {
             View now = views.get(known.oid());
             boolean replaced = now != null
                     && now.stamp() != Objects.requireNonNullElse(before.views().get(known.oid()), now.stamp())
-                    && !writers.get().containsKey(now.stamp());
+                    && !writers.get().contains(now.stamp());
             boolean moved = (now == null || !now.hasNamesOf(known.heading()))
                     && !awaited.get().containsKey(known.oid());
             if (replaced || moved) {

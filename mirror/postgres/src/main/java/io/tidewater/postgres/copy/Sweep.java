@@ -118,6 +118,8 @@ final class Sweep implements AutoCloseable {
             boolean isLast = !ranges.hasNext();
             int number = numbers.getAsInt();
             Optional<String> shared = survey.join().shared().map(Surveyor.Shared::name);
+            // Labels and names are printed as they are now, whatever the snapshot, so their notices must come first.
+            boolean isSpelled = !table.spellings().isEmpty();
             CompletableFuture<Piece> read = workshop.readers.submit(session -> session.visit(
                     range.leaf(), shared, shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE, visit -> {
                         TableReader.requireFit(visit, table, range.leaf(), range.condition(), workshop.rowLimit);
@@ -128,13 +130,16 @@ final class Sweep implements AutoCloseable {
                                 workshop.newFile());
                         try {
                             filler.fill(visit, piece, isLast);
+                            if (isSpelled) {
+                                piece.due = visit.endOfLog();
+                            }
                         } catch (RuntimeException e) {
                             piece.close();
                             throw e;
                         }
                         return piece;
                     }));
-            if (shared.isEmpty()) {
+            if (shared.isEmpty() || isSpelled) {
                 var _ = read.thenRun(workshop.requests::tick);
             }
             ahead.add(read);

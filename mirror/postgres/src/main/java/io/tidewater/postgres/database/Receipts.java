@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class Receipts implements AutoCloseable {
 
     private boolean hadGap;
     private long firstPlace;
+    private long lastBrought;
     private @Nullable Link link;
     private @Nullable OfTransaction last;
     private volatile @Nullable Long waitingSinceNanos;
@@ -83,6 +86,11 @@ public final class Receipts implements AutoCloseable {
             latestEnds.values().removeIf(end -> end == 0); // They are then awaited a little longer than need be.
         }
         latestEnds.put(place, 0L);
+        lastBrought = place;
+    }
+
+    public long lastBrought() {
+        return lastBrought;
     }
 
     /**
@@ -106,23 +114,34 @@ public final class Receipts implements AutoCloseable {
         return awaited;
     }
 
-    /**
-     * The transactions and subtransactions in which DDL wrote notices, by the low halves of their ids. Each has the
-     * files in which it found its tables, and zero.
-     */
-    public Multimap<Long, Long> writers() {
-        Multimap<Long, Long> writers = HashMultimap.create();
-        link().query("""
-                SELECT DISTINCT id::text::bigint, file
-                FROM @mirror@.receipts, unnest(ARRAY[xid(writer), subtransaction]) id, unnest(files || 0::bigint) file
-                WHERE relation IS NOT NULL""", row -> Map.entry(row.getLong(1), row.getLong(2)))
-                .forEach(it -> writers.put(it.getKey(), it.getValue()));
-        return writers;
-    }
-
     /** The same for one of those places, later. */
     public boolean isAwaited(long place, long streamedThrough) {
         return latestEnds.getOrDefault(place, 0L) > streamedThrough;
+    }
+
+    /** Whether the DDL at those places still found each of these files in its table. */
+    public boolean awaitedDdlFound(Collection<Long> files, long streamedThrough) {
+        return link()
+                .query("""
+                SELECT place - '0/0', file FROM @mirror@.receipts, unnest(files) file
+                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", row -> Map.entry(row.getLong(1), row.getLong(2)), Longs.toArray(files))
+                .stream()
+                .filter(found -> isAwaited(found.getKey(), streamedThrough))
+                .map(Map.Entry::getValue)
+                .collect(toSet())
+                .containsAll(files);
+    }
+
+    /** The transactions and subtransactions in which DDL wrote notices, by the low halves of their ids. */
+    public Set<Long> writers() {
+        return Set.copyOf(link().query("""
+                SELECT DISTINCT id::text::bigint FROM @mirror@.receipts, unnest(ARRAY[xid(writer), subtransaction]) id
+                WHERE relation IS NOT NULL""", row -> row.getLong(1)));
+    }
+
+    /** Whether another node has taken the slot past a commit, and so may have deleted the receipts that follow it. */
+    public boolean areOvertaken(long endOfCommit) {
+        return Slot.find(link()).filter(slot -> slot.confirmed() > endOfCommit).isPresent();
     }
 
     /** Deletes those that the slot has passed. */

@@ -64,6 +64,12 @@ public final class OwnerSession implements AutoCloseable {
             return snapshot;
         }
 
+        /** At this moment, after its queries. */
+        public long endOfLog() {
+            link.run("ROLLBACK TO visit");
+            return SourceSnapshot.of(link).endOfLog();
+        }
+
         /** Takes the queries one after another, each to its end. */
         CopyOut copy(List<Output> outputs, String condition) throws SQLException {
             String list = IntStream.range(0, outputs.size())

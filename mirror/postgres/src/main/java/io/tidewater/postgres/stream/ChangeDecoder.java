@@ -211,7 +211,7 @@ public final class ChangeDecoder {
             }
             case Notice.Recomputed recomputed -> upkeep.recomputed(recomputed);
             case Notice.Rewriting rewriting -> catalog.files().explain(rewriting);
-            case Notice.Dropped(long oid) -> upkeep.dropped(oid);
+            case Notice.Dropped dropped -> upkeep.dropped(dropped);
             case Notice.Doubted(long oid) -> announce.accept(oid);
             case Notice.Learned learned -> catalog.learn(learned);
             case Notice.View view -> {

@@ -150,7 +150,7 @@ final class ExpectedTables {
             }
             case Notice.Rewritten(long oid) -> expect(lookUp(oid), Optional.empty());
             case Notice.Recomputed recomputed -> expect(lookUp(recomputed.oid()), Optional.empty());
-            case Notice.Dropped(long oid) -> expect(lookUp(oid), Optional.empty());
+            case Notice.Dropped dropped -> expect(lookUp(dropped.oid()), Optional.empty());
             case Notice.Renamed renamed ->
                 catalog.withSpellings().stream()
                         .filter(table ->

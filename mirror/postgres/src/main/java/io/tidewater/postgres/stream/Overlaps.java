@@ -1,5 +1,7 @@
 package io.tidewater.postgres.stream;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.tidewater.postgres.tables.Amendments;
 import io.tidewater.postgres.tables.Authorship;
 import io.tidewater.postgres.tables.Catalog;
@@ -18,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Keeps descriptions true when DDL overlaps. Renaming a schema, adding a label and granting a column lock no table, so a
+ * Keeps descriptions true when DDL overlaps. Renaming a schema or an enum, adding a label and granting a column lock no table, so a
  * description can commit after such a change that it did not see, and the change can miss a table that is newer than its
  * statement. Each is amended here, at the later commit. Nobody waits at the source for this.
  */
@@ -48,7 +50,9 @@ final class Overlaps {
             return notice;
         }
         boolean overtaken = authorship.isOvertaken(notice.oid(), origin);
-        Optional<SourceTable> amended = notice.table().map(table -> amend(table, origin, overtaken));
+        Optional<SourceTable> amended = notice.table()
+                .map(table -> overtaken ? withoutRemovedPartitions(table, notice.locked()) : table)
+                .map(table -> amend(table, origin, overtaken));
         if (overtaken || !amended.equals(notice.table())) {
             overlapped.add(notice.oid());
         }
@@ -63,6 +67,16 @@ final class Overlaps {
                 notice.oid(), amended, notice.defaults(), empty, notice.locked(), notice.files(), notice.origin());
     }
 
+    /** Dropping or detaching a partition locks only its own parent. Whoever adds one has locked it. */
+    private SourceTable withoutRemovedPartitions(SourceTable described, Set<Long> locked) {
+        return catalog.find(described.oid())
+                .map(MirroredTable::source)
+                .filter(known -> known.oid() == described.oid())
+                .map(known -> described.without(
+                        Sets.difference(described.partitionOids(), Sets.union(known.partitionOids(), locked))))
+                .orElse(described);
+    }
+
     /** Whoever renames a schema describes each table that they see in it, unless it is then left out. */
     private boolean isUnjudged(SourceTable table, Origin origin) {
         return authorship.unseenBy(origin).stream()
@@ -74,7 +88,7 @@ final class Overlaps {
 
     private SourceTable amend(SourceTable described, Origin origin, boolean overtaken) {
         SourceTable table = described;
-        for (SharedChange change : authorship.unseenBy(origin)) {
+        for (SharedChange change : Iterables.concat(authorship.unseenBy(origin), authorship.ownChangesOfEnums())) {
             table = Amendments.after(change, table, origin.schema());
             if (change instanceof SharedChange.Labels labels && table.isRespelledBy(labels.labels())) {
                 respellings.respelled(labels.labels()); // It may be from before a resume.
@@ -105,15 +119,15 @@ final class Overlaps {
     }
 
     private void amendTables(Map<Long, SharedChange> changes, Consumer<Notice.Described> describe) {
-        List<SharedChange> labels = changes.values().stream()
-                .filter(SharedChange.Labels.class::isInstance)
+        List<SharedChange> ofEnums = changes.values().stream()
+                .filter(SharedChange::isOfEnum)
                 .toList();
         for (MirroredTable known : catalog.tables()) {
             SourceTable table = known.source();
             long schema = authorship.schemaOf(table.oid());
             Stream<SharedChange> own =
                     Stream.of(schema, table.oid()).flatMap(oid -> Stream.ofNullable(changes.get(oid)));
-            for (SharedChange change : Stream.concat(own, labels.stream()).toList()) {
+            for (SharedChange change : Stream.concat(own, ofEnums.stream()).toList()) {
                 table = Amendments.after(change, table, schema);
             }
             if (!table.hasNameOf(known.source())) {

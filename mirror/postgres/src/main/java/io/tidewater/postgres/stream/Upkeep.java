@@ -125,9 +125,11 @@ public final class Upkeep {
         return overlapped;
     }
 
-    void dropped(long oid) {
+    void dropped(Notice.Dropped notice) {
+        long oid = notice.oid();
         keyless.remove(oid);
         if (!catalog.dropTable(oid)) {
+            catalog.find(oid).ifPresent(table -> catalog.authorship().noteWriter(table.source().oid(), notice.writer()));
             droppedPartitions.add(oid);
         }
     }

@@ -15,6 +15,10 @@ public final class Amendments {
     private static final String RESTRICTED = "restricted";
     private static final Pattern LABELS = Pattern.compile("^enum\\((?:E?'[^']*+'|,)*+\\)");
 
+    private static final String IDENTIFIER = "((?:\"[^\"]*+\")++|[^.\\[]++)";
+    private static final Pattern ENUM =
+            Pattern.compile("(%s) %s\\.%2$s(.*)".formatted(LABELS.pattern(), IDENTIFIER));
+
     private Amendments() {}
 
     /** @param schema the oid of the table's */
@@ -25,6 +29,12 @@ public final class Amendments {
                         ? table.with(named.name(), table.columns(), table.spellings(), table.attributes())
                         : table;
             case SharedChange.Labels labels -> withAddedLabels(table, labels);
+            case SharedChange.EnumName name ->
+                table.with(
+                        table.namespace(),
+                        table.columns().stream().map(column -> withName(column, name)).toList(),
+                        table.spellings(),
+                        table.attributes());
             case SharedChange.Restriction it ->
                 it.object() == table.oid() ? restricted(table, Optional.of(it.restriction())) : table;
         };
@@ -64,6 +74,26 @@ public final class Amendments {
     }
 
     private static SourceColumn withLabels(SourceColumn column, SharedChange.Labels change) {
+        return retyped(
+                column,
+                LABELS.matcher(column.typeName()).replaceFirst(Matcher.quoteReplacement("enum(" + change.list() + ")")),
+                Set.copyOf(Sets.union(column.spelledBy(), change.labels().keySet())));
+    }
+
+    private static SourceColumn withName(SourceColumn column, SharedChange.EnumName change) {
+        if (column.type() != change.type() && column.type() != change.object()) {
+            return column;
+        }
+        Matcher old = ENUM.matcher(column.typeName());
+        return old.matches()
+                ? retyped(
+                        column,
+                        "%s %s.%s%s".formatted(old.group(1), change.namespace(), change.name().orElse(old.group(3)), old.group(4)),
+                        column.spelledBy())
+                : column;
+    }
+
+    private static SourceColumn retyped(SourceColumn column, String typeName, Set<Long> spelledBy) {
         return new SourceColumn(
                 column.number(),
                 column.name(),
@@ -72,8 +102,8 @@ public final class Amendments {
                 column.declaredTypmod(),
                 column.type(),
                 column.typmod(),
-                LABELS.matcher(column.typeName()).replaceFirst(Matcher.quoteReplacement("enum(" + change.list() + ")")),
-                Set.copyOf(Sets.union(column.spelledBy(), change.labels().keySet())),
+                typeName,
+                spelledBy,
                 column.attributes(),
                 column.stamp());
     }

@@ -1,5 +1,6 @@
 package io.tidewater.postgres.tables;
 
+import com.google.common.collect.Sets;
 import io.tidewater.table.schema.SourceView;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Which transaction last told of each relation, schema and enum. A description that could not see that one is stale. */
 public final class Authorship {
@@ -53,8 +55,40 @@ public final class Authorship {
         newAuthors.put(relation, new Author(origin.writer(), origin.schema()));
     }
 
-    public void note(SharedChange change) {
+    /** For a change that comes without a description. */
+    public void noteWriter(long relation, long writer) {
+        newAuthors.putIfAbsent(relation, new Author(writer, schemaOf(relation)));
+    }
+
+    /** Completes it with what its writer could not see. */
+    public void note(SharedChange logged) {
+        SharedChange change = switch (logged) {
+            case SharedChange.Labels labels when latest(labels.object()) instanceof SharedChange.Labels earlier ->
+                labels.after(earlier);
+            case SharedChange.EnumName name when latest(name.object()) instanceof SharedChange.EnumName earlier ->
+                name.after(earlier);
+            default -> logged;
+        };
+        if (change instanceof SharedChange.EnumName name && latest(name.schema()) instanceof SharedChange.Schema schema) {
+            change = name.in(schema, name.writer());
+        }
         newChanges.put(change.object(), change);
+        if (change instanceof SharedChange.Schema schema) {
+            for (long oid : Sets.union(changes.keySet(), newChanges.keySet()).immutableCopy()) {
+                if (latest(oid) instanceof SharedChange.EnumName name && name.schema() == schema.object()) {
+                    newChanges.put(oid, name.in(schema, schema.writer()));
+                }
+            }
+        }
+    }
+
+    private @Nullable SharedChange latest(long oid) {
+        return newChanges.getOrDefault(oid, changes.get(oid));
+    }
+
+    /** What the transaction in hand has made of enums so far, which may be more than it sees itself. */
+    public List<SharedChange> ownChangesOfEnums() {
+        return newChanges.values().stream().filter(SharedChange::isOfEnum).toList();
     }
 
     /** Returns the changes that the transaction in hand has made, by oid. */

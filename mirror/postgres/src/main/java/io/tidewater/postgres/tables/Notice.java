@@ -91,8 +91,12 @@ public sealed interface Notice {
         }
     }
 
-    /** A table or partition is gone. */
-    record Dropped(long oid) implements Notice {}
+    /**
+     * A table or partition is gone.
+     *
+     * @param writer its transaction; zero up to version 0.3.0
+     */
+    record Dropped(long oid, long writer) implements Notice {}
 
     /** One topic of the database's attributes is now this. */
     record Learned(String topic, Attributes attributes) implements Notice {}

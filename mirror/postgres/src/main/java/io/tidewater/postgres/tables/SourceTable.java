@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A table as {@code describe} in {@code describe.sql} gives it.
@@ -41,7 +42,11 @@ public record SourceTable(
         ties = Objects.requireNonNullElse(ties, Ties.UNKNOWN);
     }
 
-    SourceTable without(Set<Long> gone) {
+    public Set<Long> partitionOids() {
+        return partitions.stream().map(Partition::oid).collect(Collectors.toSet());
+    }
+
+    public SourceTable without(Set<Long> gone) {
         return new SourceTable(
                 oid,
                 namespace,

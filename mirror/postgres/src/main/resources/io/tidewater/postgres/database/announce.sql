@@ -35,18 +35,32 @@ BEGIN
   WHERE @mirror@.is_convertible(change::text);
 END $$;
 
--- Tells of a schema's name or an enum's labels. Changing them locks no table, so others may be describing one meanwhile.
-CREATE OR REPLACE FUNCTION @mirror@.announce_shared () RETURNS void LANGUAGE plpgsql AS $$
+-- Tells of a schema's name, or an enum's name or labels. Changing them locks no table, so others may be describing one meanwhile.
+CREATE OR REPLACE FUNCTION @mirror@.announce_shared () RETURNS void LANGUAGE plpgsql
+SET
+  extra_float_digits = 3
+SET
+  quote_all_identifiers = off AS $$
+DECLARE
+  own xid[] := @mirror@.own_transactions();
+  dated boolean := current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
 BEGIN
   IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
-  PERFORM @mirror@.emit_change(objid, jsonb_build_object('kind', 'schema', 'name', nspname))
-  FROM pg_event_trigger_ddl_commands() JOIN pg_namespace ON classid = 'pg_namespace'::regclass AND oid = objid;
-  -- An older snapshot may lack some labels.
-  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN RETURN; END IF;
+  PERFORM @mirror@.emit_change(objid, jsonb_build_object('kind', 'schema', 'name', nspname, 'quoted', quote_ident(nspname)))
+  FROM pg_event_trigger_ddl_commands() JOIN pg_namespace ON classid = 'pg_namespace'::regclass AND oid = objid AND xmin = ANY (own);
+  PERFORM @mirror@.emit_change(typarray, jsonb_build_object('kind', 'enum_name', 'type', oid::bigint, 'schema', typnamespace::bigint,
+    'namespace', typnamespace::regnamespace::text, 'name', CASE WHEN xmin = ANY (own) THEN quote_ident(typname) END))
+  FROM pg_event_trigger_ddl_commands(), LATERAL (
+    SELECT *, xmin FROM pg_type WHERE classid = 'pg_type'::regclass AND oid = objid AND xmin = ANY (own)
+    UNION ALL SELECT *, xmin FROM pg_type WHERE classid = 'pg_namespace'::regclass AND typnamespace = objid) t
+  WHERE typtype = 'e';
   PERFORM @mirror@.emit_change(objid, jsonb_build_object('kind', 'labels',
-    'labels', json_object_agg(e.oid, enumlabel), 'list', string_agg(quote_literal(enumlabel), ',' ORDER BY enumsortorder)))
-  FROM pg_event_trigger_ddl_commands() JOIN pg_enum e ON classid = 'pg_type'::regclass AND enumtypid = objid
-  GROUP BY objid HAVING bool_or(e.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))));
+    'labels', json_object_agg(id, label), 'list', string_agg(quote_literal(label), ',' ORDER BY place),
+    'places', json_object_agg(id, place::float8),
+    'dated', CASE WHEN dated THEN array_remove(array_agg(CASE WHEN NOT is_own THEN id::bigint END), NULL) END))
+  FROM pg_event_trigger_ddl_commands(), @mirror@.labels(ARRAY[objid]), LATERAL (SELECT writer = ANY (own)) mine(is_own)
+  WHERE classid = 'pg_type'::regclass AND command_tag = 'ALTER TYPE'
+  GROUP BY objid HAVING bool_or(is_own);
 END $$;
 
 -- Writes a table's shape to the log, where it takes its place among the rows of this transaction.

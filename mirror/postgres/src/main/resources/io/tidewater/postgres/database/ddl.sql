@@ -93,7 +93,7 @@ DECLARE
 BEGIN
   FOR dropped IN SELECT * FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary LOOP
     IF dropped.object_type = 'table' THEN
-      PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', dropped.objid::bigint));
+      PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', dropped.objid::bigint, 'writer', pg_current_xact_id()::text::bigint));
     ELSIF dropped.object_type IN ('table column', 'composite type column') THEN
       named := named || dropped.objid || @mirror@.users_of(ARRAY(SELECT reltype FROM pg_class WHERE oid = dropped.objid));
     ELSIF dropped.object_type = 'index' THEN
@@ -163,7 +163,7 @@ BEGIN
   IF @mirror@.is_own_ddl() THEN
     RETURN;
   ELSIF event = 'table_rewrite' THEN
-    PERFORM @mirror@.emit(json_build_object('kind', 'rewriting', 'oid', oid::bigint, 'file', relfilenode::bigint))
+    PERFORM @mirror@.emit(json_build_object('kind', 'rewriting', 'oid', oid::bigint, 'file', pg_relation_filenode(oid)::bigint))
     FROM pg_class WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p';
     -- Values may change, or a new column's default move into the rows, and no row is logged.
     -- Reason 1 is SET LOGGED, and 4 a change of type. Only a column whose definition was just written can get new values.
@@ -180,7 +180,7 @@ BEGIN
   IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'unlogged|expression' THEN PERFORM @mirror@.check_stood_aside(); END IF;
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
-  IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
+  IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(ALTER|REINDEX)' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;

@@ -34,13 +34,18 @@ BEGIN RETURN (
   FROM pg_publication p WHERE pubname = '@mirror@' LIMIT 1);
 END $$;
 
+-- The labels of these enums. A transaction with an old snapshot sees one twice if it has renamed it after another did.
+CREATE OR REPLACE FUNCTION @mirror@.labels (types oid[]) RETURNS TABLE (id oid, label text, place real, writer xid) LANGUAGE sql STABLE AS $$
+  SELECT DISTINCT ON (oid) oid, enumlabel::text, enumsortorder, xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid, xmax = '0' DESC
+$$;
+
 -- A type's name, with what queries must know of it in front. The caller sets the search path, so that it has its schema.
 CREATE OR REPLACE FUNCTION @mirror@.type_name (t pg_type, typmod integer) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN coalesce((
   SELECT format('enum(%s) %s.%I%s',
-    (SELECT string_agg(quote_literal(enumlabel), ',' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = e.oid),
+    (SELECT string_agg(quote_literal(label), ',' ORDER BY place) FROM @mirror@.labels(ARRAY[e.oid])),
     e.typnamespace::regnamespace, e.typname, CASE WHEN e.oid <> t.oid THEN '[]' END)
-  FROM pg_type e WHERE e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'), concat(
+  FROM pg_type e WHERE e.oid IN (t.oid, t.typelem) AND e.typtype = 'e' LIMIT 1), concat(
   CASE WHEN t.typdelim <> ',' AND t.oid >= 16384 THEN format('delimiter(%L) ', t.typdelim) END,
   -- ALTER TYPE moves a type without its operators.
   (SELECT 'stray ' FROM pg_type e WHERE e.oid IN (t.oid, t.typelem) AND e.typname = 'citext' AND NOT EXISTS (
@@ -96,7 +101,7 @@ BEGIN RETURN (
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
     'spelled_by', CASE WHEN @mirror@.is_spelled(a.atttypid) THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
     'type_name', @mirror@.type_name(t, under.typmod))
-  FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype <> 'd');
+  FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype <> 'd' LIMIT 1);
 END $$;
 
 -- What decides how stored values print: the labels of enums and the fields of composites, however deeply nested.
@@ -113,7 +118,7 @@ BEGIN
       UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) AS parts(part)
     WHERE @mirror@.is_spelled(part))
   SELECT coalesce(json_object_agg(id, spelling), '{}') FROM (
-    SELECT oid, enumlabel::text FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT type FROM used))
+    SELECT id, label FROM @mirror@.labels(ARRAY(SELECT type FROM used))
     UNION ALL SELECT type, '' FROM used WHERE type < 16384
     UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE EXISTS (SELECT FROM used WHERE type IN ('regrole'::regtype, 'aclitem'::regtype))
     UNION ALL SELECT typrelid, array_to_string(ARRAY(

@@ -57,20 +57,23 @@ $$;
 
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
+DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
 BEGIN RETURN (
   SELECT json_build_object(
     'last_column_number', relnatts, 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
     'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
-    -- A new file comes with new ones for large values and indexes, whose rows other DDL seldom writes.
-    'makers', (SELECT coalesce(json_object_agg(leaf.oid, (SELECT xmin::text::bigint FROM pg_class WHERE oid = coalesce(nullif(leaf.reltoastrelid, 0),
-        (SELECT indexrelid FROM pg_index WHERE indrelid = leaf.oid AND indisprimary LIMIT 1), leaf.oid))), '{}')
-      FROM pg_class leaf WHERE leaf.oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))),
+    'attached', relispartition,
+    'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
+    'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum)]), '{}')
+      FROM pg_attribute WHERE attrelid = root AND attnum > 0),
+    'label_writers', (SELECT coalesce(json_object_agg(oid, xmin::text::bigint), '{}')
+      FROM pg_enum WHERE oid = ANY (ARRAY(SELECT json_object_keys(spellings)::oid))),
     'columns', (SELECT coalesce(json_object_agg(attnum, json_build_object(
         'name', attname, 'type', atttypid::bigint, 'typmod', atttypmod, 'stamp', @mirror@.stamp(root, attnum))), '{}')
       FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped),
-    'spellings', @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid))),
+    'spellings', spellings,
     'namesake', (SELECT other.oid::bigint FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
       WHERE other.relname = former_name::name AND nspname = former_schema::name))
-  FROM pg_class WHERE oid = root AND relpersistence = 'p' AND NOT relispartition);
+  FROM pg_class WHERE oid = root AND relpersistence = 'p');
 END $$;

@@ -13,9 +13,30 @@ CREATE OR REPLACE FUNCTION @mirror@.publishes_all () RETURNS boolean LANGUAGE sq
       AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND num_nonnulls(prqual, prattrs) > 0))
 $$;
 
--- Disabling an event trigger fires none. But it gives the trigger's row a new xmin, as do enabling and restoring it.
+DO $$
+DECLARE part regclass;
+BEGIN
+  IF @mirror@.publishes_all() THEN RETURN; END IF;
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@') THEN
+    CREATE PUBLICATION @mirror@;
+  END IF;
+  ALTER PUBLICATION @mirror@ SET (publish = 'insert, update, delete, truncate', publish_via_partition_root = false);
+  IF current_setting('server_version_num')::int >= 180000 THEN
+    ALTER PUBLICATION @mirror@ SET (publish_generated_columns = stored);
+  END IF;
+  FOR part IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+    WHERE pubname = '@mirror@' AND num_nonnulls(prqual, prattrs) > 0
+  LOOP
+    EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', part);
+  END LOOP;
+END $$;
+
+-- Disabling an event trigger fires none, nor does anything under event_triggers = off. But it gives the row of the
+-- trigger or the publication a new xmin, as do changing it back and restoring it. Adding a table does not.
 CREATE OR REPLACE FUNCTION @mirror@.trigger_versions () RETURNS jsonb LANGUAGE sql STABLE AS $$
-  SELECT jsonb_object_agg(oid, xmin) FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'
+  SELECT jsonb_object_agg(oid, xmin) FROM (
+    SELECT oid, xmin FROM pg_event_trigger WHERE starts_with(evtname, '@mirror@') AND evtenabled = 'A'
+    UNION ALL SELECT oid, xmin FROM pg_publication WHERE pubname = '@mirror@') installed
 $$;
 
 -- Whether the log has been told all that the mirror needs, ever since the installation.

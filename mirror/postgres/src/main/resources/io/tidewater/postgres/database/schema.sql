@@ -1,4 +1,4 @@
--- The schema, what it remembers, and the publication. @mirror@ stands for the name that they share with the slot.
+-- The schema, and what it remembers. @mirror@ stands for the name that it shares with the publication and the slot.
 -- No table holds anything private or lasting: pg_dump must read it, and a FOR ALL TABLES publication would pass a logged one on.
 CREATE SCHEMA IF NOT EXISTS @mirror@;
 
@@ -58,21 +58,4 @@ DO $$ BEGIN
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.commit_hook'::regclass AND attname = 'types') THEN
     ALTER TABLE @mirror@.commit_hook ADD IF NOT EXISTS relations oid[], ADD types oid[];
   END IF;
-END $$;
-
-DO $$
-DECLARE part regclass;
-BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@mirror@') THEN
-    CREATE PUBLICATION @mirror@;
-  END IF;
-  ALTER PUBLICATION @mirror@ SET (publish = 'insert, update, delete, truncate', publish_via_partition_root = false);
-  IF current_setting('server_version_num')::int >= 180000 THEN
-    ALTER PUBLICATION @mirror@ SET (publish_generated_columns = stored);
-  END IF;
-  FOR part IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-    WHERE pubname = '@mirror@' AND num_nonnulls(prqual, prattrs) > 0
-  LOOP
-    EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', part);
-  END LOOP;
 END $$;
