@@ -19,5 +19,8 @@ Some new objects have columns of `regclass` and its kin refilled, as the manual 
 **Narrowing `publish` for a moment** lost writes too. The `xmin` of the publication's row is now recorded at the installation, with those of the event triggers, and checked before commits are published. `andOneWhosePublicationIsNarrowedUnseenForAMoment` failed before.
 Any write to that row costs a new copy of everything, a change of its owner too. An earlier attempt with that `xmin` was taken back, because tests plant their damage in that way. They now record the new one.
 
-**Open.** An object that is created, named in a row and dropped between two looks leaves no trace in the catalog. Nor can a rename be told if it is in the creating transaction, or is that of a new schema, or a move to another schema.
-`aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw` is a known bug. Refilling at every new object would not find the drop either, and was not built.
+**An object that is created, named in a row and dropped between two looks** leaves no trace in the catalog. Nor does a rename in the creating transaction, of a new schema, or one that is undone. The row does, so the source is now asked whether each new value that the stream brings can still be read, and its type is refilled if not. `aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw` failed before.
+That costs a query for each commit with a new value, and the rows of such a table no longer go ahead of their commit.
+
+**Open.** If another object has taken the name, the stream and the catalog are the same as if the row named that one, since the stream has the name and not the oid (`soDoesOneWhoseNameAnotherHasTaken`, a known bug). Only a refill whenever a row names a new object would be safe, which would make every registry of tables unreadable after each entry.
+Values in composite types, those that a copy reads, and those in a schema that the role may not use are not checked.

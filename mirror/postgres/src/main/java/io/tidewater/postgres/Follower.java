@@ -283,7 +283,7 @@ final class Follower implements AutoCloseable {
             return;
         }
         copier.atCommit(end);
-        auditor.excludeUnseenDdl(end);
+        auditor.excludeUnseenDdl(end, changes.writtenNames());
         complete |= changes.hasListed()
                 && (stage == Stage.REBUILDING
                         ? copier.hasOnlyRefusedLeft()

@@ -13,6 +13,7 @@ import io.tidewater.postgres.audit.Auditor;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.tables.Catalog;
+import io.tidewater.postgres.tables.WrittenNames;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.testkit.Eventually;
@@ -165,7 +166,7 @@ class AuditTest extends OnEachVersion {
                 return receipts.writers().isEmpty();
             });
 
-            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand)).isInstanceOf(ResumeRequest.class);
+            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand, new WrittenNames())).isInstanceOf(ResumeRequest.class);
             assertThat(auditor.repairs()).isZero();
         }
     }

@@ -431,16 +431,37 @@ class MigrationTest extends OnEachVersion {
         rig.sql("CREATE TABLE u (id serial PRIMARY KEY, s text)", "CREATE TEMP TABLE brief ()");
         rig.caughtUp();
         rig.sql("DROP TABLE brief", "VACUUM FULL u");
+        rig.sql("CREATE SCHEMA s CREATE SEQUENCE \"a.é\"; INSERT INTO t VALUES ('s.\"a.é\"'), (0), (99), (NULL)");
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
 
     @Test
-    @KnownBug(value = "An object that comes and goes unseen between two looks keeps its name", failsWith = "public.t")
     void aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, r regclass); CREATE TABLE bag (r regtype[]); CREATE SEQUENCE kept");
+        rig.start();
+        rig.settled();
+        for (String unseen : List.of(
+                "CREATE SEQUENCE s; INSERT INTO t VALUES (1, 's'); DROP SEQUENCE s",
+                "CREATE SEQUENCE s; INSERT INTO t VALUES (2, 's'); DROP SEQUENCE s",
+                "CREATE SCHEMA a CREATE SEQUENCE s; INSERT INTO t VALUES (3, 'a.s'); ALTER SCHEMA a RENAME TO b",
+                "ALTER SEQUENCE kept RENAME TO brief; INSERT INTO t VALUES (4, 'brief'); ALTER SEQUENCE brief RENAME TO kept",
+                "CREATE DOMAIN d AS int; INSERT INTO bag SELECT '{int,d}' FROM generate_series(1, 2000); DROP DOMAIN d")) {
+            rig.unannounced(unseen);
+            Snapshot mirror = rig.settled();
+            assertThat(MirrorRig.rows(mirror, MirrorRig.table(mirror, "t")))
+                    .as(unseen)
+                    .isEqualTo(rig.query("SELECT id, replace(r::text, 'kept', 'public.kept') FROM t"));
+        }
+        assertThat(rig.contents()).containsEntry("bag", rig.query("TABLE bag"));
+    }
+
+    @Test
+    @KnownBug(value = "The log has only an object's name, which another has taken", failsWith = "public.t")
+    void soDoesOneWhoseNameAnotherHasTaken() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, r regclass)");
         rig.start();
         rig.settled();
-        rig.unannounced("CREATE SEQUENCE s; INSERT INTO t VALUES (1, 's'); DROP SEQUENCE s");
+        rig.unannounced("CREATE SEQUENCE s; INSERT INTO t VALUES (1, 's'); DROP SEQUENCE s; CREATE SEQUENCE s");
         rig.assertMirrored();
     }
 

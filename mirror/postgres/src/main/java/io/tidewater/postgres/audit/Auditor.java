@@ -14,6 +14,7 @@ import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.SourceSnapshot;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
+import io.tidewater.postgres.tables.WrittenNames;
 import io.tidewater.scan.snapshot.ExactReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,9 +125,10 @@ public final class Auditor implements AutoCloseable {
     }
 
     /** Called at the end of every transaction that is passed on. */
-    public void excludeUnseenDdl(long endOfCommit) {
+    public void excludeUnseenDdl(long endOfCommit, WrittenNames names) {
         commitInHand = endOfCommit;
         unseenDdl.beforeCommit(endOfCommit);
+        unseenDdl.afterLook(names);
         hasLooked = true;
     }
 

@@ -13,6 +13,7 @@ import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.postgres.tables.WrittenNames;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -89,6 +90,11 @@ final class UnseenDdl {
             judge(due, endOfCommit);
         }
         judgedNotice = receipts.lastBrought();
+    }
+
+    /** Comes after {@link #beforeCommit}, for the same transaction. */
+    void afterLook(WrittenNames names) {
+        objects.checkValues(names.take(), lookedThrough);
     }
 
     /** The oids of the tables that may have changed since the last look. */

@@ -14,6 +14,7 @@ import io.tidewater.postgres.tables.PartialUpdate;
 import io.tidewater.postgres.tables.RowIndex;
 import io.tidewater.postgres.tables.RowLimit;
 import io.tidewater.postgres.tables.UnfitValueException;
+import io.tidewater.postgres.tables.WrittenNames;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.Refill;
@@ -157,6 +158,10 @@ public final class ChangeDecoder {
             case 'Y', 'O' -> {} // A type's name, and the origin of a replicated transaction.
             default -> throw unknown(type);
         }
+    }
+
+    public WrittenNames writtenNames() {
+        return scratch.names;
     }
 
     RowEvents.Scratch newScratch() {

@@ -4,10 +4,12 @@ import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.PartialUpdate;
 import io.tidewater.postgres.tables.RowLimit;
 import io.tidewater.postgres.tables.ValueDecoder;
+import io.tidewater.postgres.tables.WrittenNames;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the inserts, updates and deletes of one relation into the mirror's changes. */
@@ -27,6 +29,7 @@ final class RowEvents {
         final Tuple before = new Tuple();
         final Tuple after = new Tuple();
         final RowWriter row = new RowWriter();
+        final WrittenNames names = new WrittenNames();
         final RowLimit limit;
 
         Scratch(RowLimit limit) {
@@ -43,6 +46,8 @@ final class RowEvents {
     private final Tuple after;
     private final RowWriter row;
     private final RowLimit limit;
+    private final WrittenNames names;
+    private final int[] namingColumns;
 
     RowEvents(MirroredTable table, int[] cells, Scratch scratch) {
         this.table = table;
@@ -60,6 +65,10 @@ final class RowEvents {
         this.after = scratch.after;
         this.row = scratch.row;
         this.limit = scratch.limit;
+        this.names = scratch.names;
+        this.namingColumns = IntStream.range(0, cells.length)
+                .filter(i -> table.source().columns().get(i).namesObjects())
+                .toArray();
     }
 
     /** Returns false if the event does not say enough to keep the table right. */
@@ -141,6 +150,11 @@ final class RowEvents {
         }
         if (keyless) {
             row.addLong(0);
+        }
+        for (int i : namingColumns) {
+            if (after.hasValue(cells[i])) {
+                names.add(table.source().columns().get(i).type(), after.text(cells[i]));
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.postgres.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.postgres.tables.ValueDecoder;
 import io.tidewater.table.row.RowWriter;
 import java.util.Arrays;
@@ -34,6 +36,10 @@ final class Tuple {
     /** Whether an update left a large value alone, and so did not log it. */
     boolean isUnchanged(int cell) {
         return kinds[cell] == 'u';
+    }
+
+    String text(int cell) {
+        return new String(bytes, offsets[cell], lengths[cell], UTF_8);
     }
 
     boolean sameValue(int cell, Tuple other) {

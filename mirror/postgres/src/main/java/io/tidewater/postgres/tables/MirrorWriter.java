@@ -161,7 +161,8 @@ public final class MirrorWriter {
             return !index.covers(table)
                     && !omittedValues.tracks(table)
                     && !unsettled.contains(table.id())
-                    && !table.isPartial();
+                    && !table.isPartial()
+                    && !table.source().namesObjects();
         }
 
         /** Only inserts, if the table has no key. */

@@ -120,6 +120,10 @@ public record SourceTable(
                 .anyMatch(it -> !others.getOrDefault(it.getKey(), it.getValue()).equals(it.getValue()));
     }
 
+    boolean namesObjects() {
+        return !spellings.isEmpty() && columns.stream().anyMatch(SourceColumn::namesObjects);
+    }
+
     public boolean hasNameOf(SourceTable other) {
         return namespace.equals(other.namespace) && name.equals(other.name);
     }

@@ -24,6 +24,18 @@ CREATE OR REPLACE FUNCTION @mirror@.names (known_through bigint) RETURNS TABLE (
   FROM @mirror@.named_objects() o GROUP BY o.catalog
 $$;
 
+-- Whether a value of a regclass or the like, or of an array of one, can still be read. It takes no lock.
+CREATE OR REPLACE FUNCTION @mirror@.names_exist (type oid, value bytea) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  EXECUTE format('SELECT %L::%s', convert_from(value, 'UTF8'), type::regtype);
+  RETURN true;
+EXCEPTION WHEN undefined_table OR undefined_object OR undefined_function OR invalid_schema_name THEN
+  RETURN false;
+-- It is overloaded, or in a schema that this role may not use.
+WHEN OTHERS THEN
+  RETURN true;
+END $$;
+
 -- Each view, with the transaction that wrote its query.
 CREATE OR REPLACE FUNCTION @mirror@.view_outlines () RETURNS TABLE (id bigint, stamp bigint, schema name, name name, columns text[]) LANGUAGE sql STABLE AS $$
   SELECT c.oid::bigint, r.xmin::text::bigint, nspname, relname,
