@@ -10,6 +10,9 @@ A drop now counts as the table's last change. A description that could not see t
 Before a repair, the audit now checks that the slot has not passed the commit in hand, and resumes if it has.
 `AuditTest.aNodeThatWakesAfterAnotherTookOverBlamesNoTable` failed before, on 15 and 18. It drives the audit of the stale node directly, and pauses no process.
 
+**A table that was published late.** A partitioned table that is created while another transaction has locked the publication needs no copy if it is empty, or its partitions are published on their own. Its later entry in the publication was taken for an unseen change, as seed 20008 of the seeded migrations showed. `Ties` now lets a first entry pass.
+`MigrationTest.aTableThatWasMissingNothingIsNotBlamedForBeingPublishedLate` failed before, on 15 and 18.
+
 **Cost.** The notice `dropped` has the new field `writer`.
 
 Also seen: during a new copy of everything, the leading node went on listing its earlier "Capture has stopped" for over 30 s.

@@ -348,6 +348,23 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
+    void aTableThatWasMissingNothingIsNotBlamedForBeingPublishedLate() throws SQLException {
+        rig.sql(STAGED);
+        rig.start();
+        try (Connection holder = rig.connect()) {
+            holder.createStatement().execute("BEGIN; CREATE TABLE keeps_the_publication_locked ()");
+            rig.sql("CREATE TABLE p (id int PRIMARY KEY, v int) PARTITION BY RANGE (id)", ATTACH);
+            rig.caughtUp();
+            rig.stopCaptureButKeepItsDisk();
+        }
+        rig.tick();
+        rig.sql("SELECT %s.prepare_table('p'::regclass, true)".formatted(Database.of(rig.config()).name()));
+        rig.startCapture();
+        rig.sql("UPDATE p SET v = 1");
+        rig.assertMirrored();
+    }
+
+    @Test
     void aPartitionThatIsDetachedAndAttachedUnseenKeepsItsChanges() {
         rig.set("source.audit_interval", "1h");
         rig.sql("""

@@ -14,9 +14,9 @@ import java.util.Set;
 public record Ties(Map<Long, Long> published, Map<Long, Long> attached) {
     static final Ties UNKNOWN = new Ties(Map.of(), Map.of());
 
-    /** Whether all that both have are the same. */
+    /** Whether all that both have are the same. A first entry loses nothing: what it newly publishes awaits its copy. */
     public boolean continues(Ties earlier) {
-        return Maps.difference(published, earlier.published).entriesDiffering().isEmpty()
+        return Maps.difference(published, Maps.filterValues(earlier.published, entry -> entry != 0)).entriesDiffering().isEmpty()
                 && Maps.difference(attached, earlier.attached)
                         .entriesDiffering()
                         .isEmpty();
