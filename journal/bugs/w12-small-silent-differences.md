@@ -15,10 +15,10 @@
 The relation messages of `pgoutput` come only with the next row, and are the same after a rewrite to the same type, so they were not tried.
 
 **While ordinary DDL on the same table is unread,** a difference may be that DDL's, since the catalog is ahead of the stream and keeps no history. Comparing the transactions that last wrote the column and the file with those that have receipts failed if the later DDL rewrote, dropped or attached the same.
-Now the table is judged after each notice. Its known files must be among those that an unread receipt found, or its redefined columns are refilled. A changed column or label must be the work of a transaction with a receipt, and a partition that came or went must be named by one.
+Now the table is judged after each notice. Its known files must be among those that an unread receipt found, or its redefined columns are refilled. Asking that of a transaction which truncates and then alters a table cost a needless refill, so its new file is trusted. A changed column or label must be the work of a transaction with a receipt, and a partition that came or went must be named by one.
 `unreadDdlDoesNotHideWhatWentUnseenBeforeIt` failed before, as did the chain of DDL in `maintenanceAfterUnreadDdlHasNothingReadAgain`, which was refilled needlessly.
 
-**What remains.** Later DDL can remove the last trace: it drops the table (`norDoesTheDropOfItsTable`, a known bug), or writes the same row of the catalog without a rewrite. Unseen changes of a key, a table's name, a role's name or a composite type also wait for the later DDL to be read.
+**What remains.** Later DDL can remove the last trace: it drops the table (`norDoesTheDropOfItsTable`, a known bug), truncates it, or writes the same row of the catalog without a rewrite. Unseen changes of a key, a table's name, a role's name or a composite type also wait for the later DDL to be read.
 Commits between the two are then passed on with the old values. Only the state before each statement could tell, and the trigger at its start is not told the table. To refuse those commits would mean copying a table for every DDL in a backlog.
 
 **Cost.** A column of `regclass` or `regtype` is refilled at every rename or drop of any relation, and its table is copied again if it has no key. The first `VACUUM FULL` or `CLUSTER` after a column was added with a default that has since been dropped refills that column. So does DDL on a column before capture has seen the file of such a statement.

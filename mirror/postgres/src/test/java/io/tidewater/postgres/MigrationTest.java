@@ -263,6 +263,7 @@ class MigrationTest extends OnEachVersion {
     void maintenanceAfterUnreadDdlHasNothingReadAgain() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
         rig.sql("CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u TABLE t; CREATE TABLE other (id int)");
+        rig.sql("CREATE TABLE reloaded (LIKE t INCLUDING ALL, note text); INSERT INTO reloaded TABLE t");
         rig.sql("CREATE TABLE chained (LIKE t INCLUDING ALL); INSERT INTO chained TABLE t");
         rig.start();
         rig.settled();
@@ -271,6 +272,7 @@ class MigrationTest extends OnEachVersion {
         long inserted = rig.endOfLog();
         rig.sql("ALTER TABLE t ALTER c SET NOT NULL", "VACUUM FULL t");
         rig.sql("ALTER TABLE u ALTER c TYPE bigint", "REINDEX TABLE u");
+        rig.sql("TRUNCATE reloaded; ALTER TABLE reloaded ALTER c TYPE bigint; INSERT INTO reloaded VALUES (2, 2)");
         rig.sql("ALTER TABLE chained ALTER c TYPE bigint", "ALTER TABLE chained ALTER c SET NOT NULL", "VACUUM FULL chained");
         rig.startCapture();
         rig.assertMirrored();

@@ -25,9 +25,10 @@ import java.util.stream.Stream;
  * A table as {@code outline} in {@code outline.sql} gives it.
  *
  * @param key the primary key, even if the mirror cannot use it
+ * @param makers by leaf, the transaction that made its file, or a later one
  * @param attached whether it is a partition now
  * @param detaching whether one of its partitions is being detached concurrently
- * @param columnWriters by number, the transactions that last wrote a column and its default, for dropped ones too
+ * @param columnWriters by number, the transactions that last wrote a column and gave it its stamp, for dropped ones too
  * @param labelWriters by oid, the same for the enum labels among its spellings
  * @param columns by number, those that are not mirrored too
  * @param namesake the relation that now has the name under which the mirror knows the table
@@ -38,9 +39,10 @@ record Outline(
         Ties ties,
         List<Integer> key,
         Map<Long, Long> files,
+        Map<Long, Long> makers,
         boolean attached,
         boolean detaching,
-        Map<Integer, Set<Long>> columnWriters,
+        Map<Integer, List<Long>> columnWriters,
         Map<Long, Long> labelWriters,
         Map<Integer, Column> columns,
         Map<Long, String> spellings,
@@ -99,13 +101,13 @@ record Outline(
      * @param writers the transactions that have written notices
      */
     Optional<String> unexplainedDamage(SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers) {
-        Stream<Set<Long>> ofColumns = Stream.concat(
+        Stream<List<Long>> ofColumns = Stream.concat(
                         known.columns().stream().filter(column -> !keeps(column)).map(SourceColumn::number),
                         IntStream.rangeClosed(known.lastColumnNumber() + 1, lastColumnNumber).boxed())
-                .map(number -> columnWriters.getOrDefault(number, Set.of()));
-        Stream<Set<Long>> ofLabels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
+                .map(number -> columnWriters.getOrDefault(number, List.of()));
+        Stream<List<Long>> ofLabels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
                 .flatMap(oid -> Stream.ofNullable(labelWriters.get(oid)))
-                .map(Set::of);
+                .map(List::of);
         if (Stream.concat(ofColumns, ofLabels).anyMatch(ids -> Collections.disjoint(ids, writers.get()))) {
             return Optional.of("its columns");
         }
@@ -116,6 +118,15 @@ record Outline(
         return mayMoveUnnamed || awaited.containsAll(Sets.symmetricDifference(leaves, files.keySet()))
                 ? Optional.empty()
                 : Optional.of("its partitions");
+    }
+
+    /** Whether these transactions made the files of those leaves, and last defined those columns. */
+    boolean isWorkOf(Set<Long> writers, Set<Long> leaves, Set<Integer> columnNumbers) {
+        return !attached // That writes the rows which show the makers.
+                && leaves.stream().map(makers::get).allMatch(maker -> maker != null && writers.contains(maker))
+                && columnNumbers.stream()
+                        .map(columnWriters::get)
+                        .allMatch(ids -> ids != null && writers.contains(ids.getLast()));
     }
 
     /** The numbers of the known columns whose definitions have been written since. */

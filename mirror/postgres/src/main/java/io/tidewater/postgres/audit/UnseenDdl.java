@@ -180,16 +180,21 @@ final class UnseenDdl {
                 now.unexplainedDamage(table.get().source(), awaited.keySet(), writers)
                         .ifPresentOrElse(
                                 damage -> onDamage.accept(table.get(), damage),
-                                () -> suspectRewrite(table.get(), now, endOfCommit));
+                                () -> suspectRewrite(table.get(), now, writers, endOfCommit));
             }
         }
     }
 
     /** A file never comes back. So if DDL that is on its way still found the known ones, nothing was rewritten before it. */
-    private void suspectRewrite(MirroredTable table, Outline now, long endOfCommit) {
+    private void suspectRewrite(MirroredTable table, Outline now, Supplier<Set<Long>> writers, long endOfCommit) {
         Map<Long, Long> replaced = catalog.files().replaced(table.source().leaves(), now.files());
         Set<Integer> columns = now.redefined(table.source());
-        if (!replaced.isEmpty() && !columns.isEmpty() && !receipts.awaitedDdlFound(replaced.values(), endOfCommit)) {
+        if (replaced.isEmpty() || columns.isEmpty() || receipts.awaitedDdlFound(replaced.values(), endOfCommit)) {
+            return;
+        }
+        // A TRUNCATE does not say which file it found, so one in the same transaction as that DDL is trusted.
+        if (!now.isWorkOf(writers.get(), replaced.keySet(), columns)
+                || receipts.awaitedDdlRewrote(replaced.keySet(), endOfCommit)) {
             catalog.refill(table, columns, REWRITTEN);
         }
     }

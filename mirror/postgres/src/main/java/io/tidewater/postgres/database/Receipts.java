@@ -121,15 +121,26 @@ public final class Receipts implements AutoCloseable {
 
     /** Whether the DDL at those places still found each of these files in its table. */
     public boolean awaitedDdlFound(Collection<Long> files, long streamedThrough) {
-        return link()
-                .query("""
+        return awaitedAmong("""
                 SELECT place - '0/0', file FROM @mirror@.receipts, unnest(files) file
-                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", row -> Map.entry(row.getLong(1), row.getLong(2)), Longs.toArray(files))
-                .stream()
+                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", files, streamedThrough)
+                .containsAll(files);
+    }
+
+    /** Whether it rewrote any of these leaves, other than just after its own transaction had given that a new file. */
+    public boolean awaitedDdlRewrote(Collection<Long> leaves, long streamedThrough) {
+        return !awaitedAmong("""
+                SELECT place - '0/0', relation FROM @mirror@.receipts
+                WHERE 0 = ANY (files) AND relation = ANY (?::bigint[])""", leaves, streamedThrough)
+                .isEmpty();
+    }
+
+    /** @param query gives a place and one of the numbers in each row */
+    private Set<Long> awaitedAmong(String query, Collection<Long> numbers, long streamedThrough) {
+        return link().query(query, row -> Map.entry(row.getLong(1), row.getLong(2)), Longs.toArray(numbers)).stream()
                 .filter(found -> isAwaited(found.getKey(), streamedThrough))
                 .map(Map.Entry::getValue)
-                .collect(toSet())
-                .containsAll(files);
+                .collect(toSet());
     }
 
     /** The transactions and subtransactions in which DDL wrote notices, by the low halves of their ids. */

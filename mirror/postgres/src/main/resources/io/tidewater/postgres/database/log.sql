@@ -31,6 +31,7 @@ CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE pl
 DECLARE
   content bytea;
   subtransaction text;
+  replaced bigint[];
 BEGIN
   IF message->>'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
     -- Without a heading it is no mirrored view.
@@ -44,13 +45,17 @@ BEGIN
   PERFORM pg_logical_emit_message(true, '', '');
   SELECT transactionid INTO subtransaction FROM pg_locks
   WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' ORDER BY age(transactionid) LIMIT 1;
+  IF message->>'kind' = 'rewriting' THEN
+    replaced := ARRAY[(message ->> 'file')::bigint]
+      || ARRAY(SELECT 0::bigint WHERE @mirror@.maker((message ->> 'oid')::oid) <> ALL (@mirror@.own_transactions()));
+  END IF;
   -- A copy of the database has no prefix, and so no message is written.
   INSERT INTO @mirror@.receipts SELECT pg_current_xact_id(), place,
     CASE WHEN current_setting('@mirror@.announcing', true) = 'on'
         -- Unless it tells that a table leaves the publication.
         AND NOT (message ->> 'kind' = 'described' AND message -> 'table' IS NULL) THEN NULL
       WHEN (message -> 'spellings')::jsonb <> '{}' THEN 0 ELSE (message ->> 'oid')::bigint END, subtransaction::xid,
-    ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT (message ->> 'file')::bigint WHERE message ->> 'kind' = 'rewriting'),
+    ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT unnest(replaced)),
     ARRAY(SELECT json_array_elements_text(message -> 'types')::bigint)
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL;
 END $$;

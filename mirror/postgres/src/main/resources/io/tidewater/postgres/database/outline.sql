@@ -67,6 +67,13 @@ CREATE OR REPLACE FUNCTION @mirror@.versions () RETURNS TABLE (root bigint, vers
   GROUP BY root
 $$;
 
+-- The transaction that made a leaf's file, or a later one. A new file comes with new ones for large values and indexes,
+-- whose rows other DDL seldom writes.
+CREATE OR REPLACE FUNCTION @mirror@.maker (leaf oid) RETURNS xid LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (SELECT xmin FROM pg_class WHERE oid = coalesce((SELECT nullif(reltoastrelid, 0) FROM pg_class WHERE oid = leaf LIMIT 1),
+  (SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indisprimary LIMIT 1), leaf) LIMIT 1);
+END $$;
+
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
@@ -75,6 +82,7 @@ BEGIN RETURN (
     'last_column_number', relnatts, 'generation_stamp', @mirror@.generation_stamp(root), 'ties', @mirror@.ties(root),
     'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
+    'makers', (SELECT coalesce(json_object_agg(leaf, @mirror@.maker(leaf)::text::bigint), '{}') FROM @mirror@.leaves(root) leaf),
     'attached', relispartition,
     'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum)]), '{}')

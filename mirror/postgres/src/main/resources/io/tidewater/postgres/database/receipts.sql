@@ -17,6 +17,7 @@ DO $$ BEGIN
   END IF;
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.receipts'::regclass AND attname = 'files') THEN
     -- The files in which the notice found its table, and the types whose values it gives other names.
+    -- A zero among the files means that it rewrote one which an earlier transaction had made.
     ALTER TABLE @mirror@.receipts ADD files bigint[], ADD types bigint[];
   END IF;
 END $$;
