@@ -156,8 +156,13 @@ class AuditTest extends OnEachVersion {
         rig.startCapture();
         Database database = Database.of(rig.config());
         try (var receipts = new Receipts(database);
-                var auditor = new Auditor(rig.config(), database, receipts, asleep,
-                        new Housekeeper(database, Attributes.NONE, () -> {}), null)) {
+                var auditor = new Auditor(
+                        rig.config(),
+                        database,
+                        receipts,
+                        asleep,
+                        new Housekeeper(database, Attributes.NONE, () -> {}),
+                        null)) {
             receipts.connect();
             Eventually.until("the other node has outlived the receipts of the DDL", () -> {
                 rig.sql("CHECKPOINT");
@@ -166,7 +171,8 @@ class AuditTest extends OnEachVersion {
                 return receipts.writers().isEmpty();
             });
 
-            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand, new WrittenNames())).isInstanceOf(ResumeRequest.class);
+            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand, new WrittenNames()))
+                    .isInstanceOf(ResumeRequest.class);
             assertThat(auditor.repairs()).isZero();
         }
     }

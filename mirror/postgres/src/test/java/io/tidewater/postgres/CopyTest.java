@@ -78,7 +78,8 @@ class CopyTest extends OnEachVersion {
         gate = rig.holdCopy("t", 0);
         rig.install();
         rig.startCapture();
-        String readers = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query ^@ 'COPY (SELECT CASE' AND state = 'active'";
+        String readers =
+                "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query ^@ 'COPY (SELECT CASE' AND state = 'active'";
         Eventually.until("the copy has its snapshot", () -> !rig.query(readers).isEmpty());
         rig.caughtUp();
         String sender = rig.query("SELECT active_pid FROM pg_replication_slots WHERE database = current_database()")

@@ -273,7 +273,10 @@ class MigrationTest extends OnEachVersion {
         rig.sql("ALTER TABLE t ALTER c SET NOT NULL", "VACUUM FULL t");
         rig.sql("ALTER TABLE u ALTER c TYPE bigint", "REINDEX TABLE u");
         rig.sql("TRUNCATE reloaded; ALTER TABLE reloaded ALTER c TYPE bigint; INSERT INTO reloaded VALUES (2, 2)");
-        rig.sql("ALTER TABLE chained ALTER c TYPE bigint", "ALTER TABLE chained ALTER c SET NOT NULL", "VACUUM FULL chained");
+        rig.sql(
+                "ALTER TABLE chained ALTER c TYPE bigint",
+                "ALTER TABLE chained ALTER c SET NOT NULL",
+                "VACUUM FULL chained");
         rig.startCapture();
         rig.assertMirrored();
 
@@ -360,7 +363,8 @@ class MigrationTest extends OnEachVersion {
             rig.stopCaptureButKeepItsDisk();
         }
         rig.tick();
-        rig.sql("SELECT %s.prepare_table('p'::regclass, true)".formatted(Database.of(rig.config()).name()));
+        rig.sql("SELECT %s.prepare_table('p'::regclass, true)"
+                .formatted(Database.of(rig.config()).name()));
         rig.startCapture();
         rig.sql("UPDATE p SET v = 1");
         rig.assertMirrored();
@@ -456,7 +460,8 @@ class MigrationTest extends OnEachVersion {
 
     @Test
     void aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw() {
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY, r regclass); CREATE TABLE bag (r regtype[]); CREATE SEQUENCE kept");
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY, r regclass); CREATE TABLE bag (r regtype[]); CREATE SEQUENCE kept");
         rig.start();
         rig.settled();
         for (String unseen : List.of(
@@ -526,8 +531,8 @@ class MigrationTest extends OnEachVersion {
                 CREATE TABLE parent (id int PRIMARY KEY, b int, c int) PARTITION BY LIST (id); CREATE TABLE other (id int);
                 CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE labelled AS SELECT 'calm'::mood""");
         Sets.difference(cases.keySet(), Set.of("labelled", "p"))
-                .forEach(name -> rig.sql(
-                        "CREATE TABLE # (LIKE parent INCLUDING ALL); INSERT INTO # VALUES (1, 2, 3)".replace("#", name)));
+                .forEach(name -> rig.sql("CREATE TABLE # (LIKE parent INCLUDING ALL); INSERT INTO # VALUES (1, 2, 3)"
+                        .replace("#", name)));
         rig.start();
         rig.settled();
         rig.stopCaptureButKeepItsDisk();
@@ -546,7 +551,8 @@ class MigrationTest extends OnEachVersion {
     @Test
     @KnownBug(value = "The catalog keeps no trace of unseen DDL once later DDL has undone it", failsWith = "gone")
     void norDoesTheDropOfItsTable() {
-        rig.sql("CREATE TABLE gone (id int PRIMARY KEY, c int); INSERT INTO gone VALUES (1, 1); CREATE TABLE other (id int)");
+        rig.sql(
+                "CREATE TABLE gone (id int PRIMARY KEY, c int); INSERT INTO gone VALUES (1, 1); CREATE TABLE other (id int)");
         rig.start();
         rig.stopCaptureButKeepItsDisk();
         rig.unannounced("ALTER TABLE gone ALTER c TYPE int USING c * 100");

@@ -77,7 +77,10 @@ class OverlappingDdlTest extends OnEachVersion {
                 new Overlap("ALTER TYPE s#.f ADD VALUE 'c'", "ALTER TYPE s#.e RENAME TO f", "enum('a','c') s#.f"),
                 new Overlap("ALTER TYPE s#.e RENAME TO f", "ALTER TYPE s#.e ADD VALUE 'b'", "enum('a','b') s#.f"),
                 new Overlap("ALTER SCHEMA s# RENAME TO r#", "ALTER TYPE s#.e RENAME TO f", "enum('a') r#.f"),
-                new Overlap("ALTER TYPE s#.e RENAME VALUE 'b' TO 'c'", "ALTER TYPE s#.e RENAME VALUE 'a' TO 'b'", "enum('c') s#.e"),
+                new Overlap(
+                        "ALTER TYPE s#.e RENAME VALUE 'b' TO 'c'",
+                        "ALTER TYPE s#.e RENAME VALUE 'a' TO 'b'",
+                        "enum('c') s#.e"),
                 new Overlap("ALTER TYPE s#.f RENAME TO g", "ALTER TYPE s#.e RENAME TO f", "enum('a') s#.g"),
                 new Overlap(
                         "ALTER TABLE t# ADD n int",
@@ -86,7 +89,8 @@ class OverlappingDdlTest extends OnEachVersion {
         rig.start();
         for (Overlap overlap : overlaps) {
             UnaryOperator<String> own = text -> text.replace("#", Integer.toString(overlaps.indexOf(overlap)));
-            rig.sql(own.apply("CREATE SCHEMA s#; CREATE TYPE s#.e AS ENUM ('a'); CREATE TABLE t# (l s#.e PRIMARY KEY)"));
+            rig.sql(own.apply(
+                    "CREATE SCHEMA s#; CREATE TYPE s#.e AS ENUM ('a'); CREATE TABLE t# (l s#.e PRIMARY KEY)"));
             try (Connection slow = begin("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT")) {
                 rig.sql(own.apply(overlap.meanwhile()));
                 rig.caughtUp();

@@ -102,8 +102,11 @@ record Outline(
      */
     Optional<String> unexplainedDamage(SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers) {
         Stream<List<Long>> ofColumns = Stream.concat(
-                        known.columns().stream().filter(column -> !keeps(column)).map(SourceColumn::number),
-                        IntStream.rangeClosed(known.lastColumnNumber() + 1, lastColumnNumber).boxed())
+                        known.columns().stream()
+                                .filter(column -> !keeps(column))
+                                .map(SourceColumn::number),
+                        IntStream.rangeClosed(known.lastColumnNumber() + 1, lastColumnNumber)
+                                .boxed())
                 .map(number -> columnWriters.getOrDefault(number, List.of()));
         Stream<List<Long>> ofLabels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
                 .flatMap(oid -> Stream.ofNullable(labelWriters.get(oid)))

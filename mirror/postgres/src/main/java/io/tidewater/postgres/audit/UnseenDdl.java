@@ -166,9 +166,11 @@ final class UnseenDdl {
             List<Long> leaves = table.map(it -> it.source().leaves()).orElse(List.of());
             Stream<Long> spellings =
                     table.filter(it -> !it.source().spellings().isEmpty()).map(_ -> SPELLINGS).stream();
-            putOff.replaceValues(oid, Streams.concat(Stream.of(oid), leaves.stream(), spellings)
-                    .flatMap(part -> awaited.get(part).stream())
-                    .toList());
+            putOff.replaceValues(
+                    oid,
+                    Streams.concat(Stream.of(oid), leaves.stream(), spellings)
+                            .flatMap(part -> awaited.get(part).stream())
+                            .toList());
             Outline now = outlines.get(oid);
             // A description by an older version has no files, and is about to be replaced.
             if (table.isEmpty() || !catalog.files().knowsAll(leaves)) {

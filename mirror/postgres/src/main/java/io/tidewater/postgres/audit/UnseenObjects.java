@@ -100,10 +100,13 @@ final class UnseenObjects {
                 continue;
             }
             if (written.get(type).size() < WrittenNames.MOST_PER_TYPE
-                    && receipts.link().test(
-                            "SELECT bool_and(@mirror@.names_exist(?::oid, value)) FROM unnest(?::bytea[]) value",
-                            type,
-                            fresh.stream().map(value -> value.getBytes(UTF_8)).toArray(byte[][]::new))) {
+                    && receipts.link()
+                            .test(
+                                    "SELECT bool_and(@mirror@.names_exist(?::oid, value)) FROM unnest(?::bytea[]) value",
+                                    type,
+                                    fresh.stream()
+                                            .map(value -> value.getBytes(UTF_8))
+                                            .toArray(byte[][]::new))) {
                 if (found.size() > WrittenNames.MOST_PER_TYPE) {
                     found.clear();
                 }

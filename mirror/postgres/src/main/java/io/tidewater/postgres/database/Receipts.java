@@ -123,16 +123,14 @@ public final class Receipts implements AutoCloseable {
     public boolean awaitedDdlFound(Collection<Long> files, long streamedThrough) {
         return awaitedAmong("""
                 SELECT place - '0/0', file FROM @mirror@.receipts, unnest(files) file
-                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", files, streamedThrough)
-                .containsAll(files);
+                WHERE relation IS NOT NULL AND file = ANY (?::bigint[])""", files, streamedThrough).containsAll(files);
     }
 
     /** Whether it rewrote any of these leaves, other than just after its own transaction had given that a new file. */
     public boolean awaitedDdlRewrote(Collection<Long> leaves, long streamedThrough) {
         return !awaitedAmong("""
                 SELECT place - '0/0', relation FROM @mirror@.receipts
-                WHERE 0 = ANY (files) AND relation = ANY (?::bigint[])""", leaves, streamedThrough)
-                .isEmpty();
+                WHERE 0 = ANY (files) AND relation = ANY (?::bigint[])""", leaves, streamedThrough).isEmpty();
     }
 
     /** @param query gives a place and one of the numbers in each row */

@@ -119,9 +119,8 @@ final class Overlaps {
     }
 
     private void amendTables(Map<Long, SharedChange> changes, Consumer<Notice.Described> describe) {
-        List<SharedChange> ofEnums = changes.values().stream()
-                .filter(SharedChange::isOfEnum)
-                .toList();
+        List<SharedChange> ofEnums =
+                changes.values().stream().filter(SharedChange::isOfEnum).toList();
         for (MirroredTable known : catalog.tables()) {
             SourceTable table = known.source();
             long schema = authorship.schemaOf(table.oid());

@@ -129,7 +129,9 @@ public final class Upkeep {
         long oid = notice.oid();
         keyless.remove(oid);
         if (!catalog.dropTable(oid)) {
-            catalog.find(oid).ifPresent(table -> catalog.authorship().noteWriter(table.source().oid(), notice.writer()));
+            catalog.find(oid)
+                    .ifPresent(table ->
+                            catalog.authorship().noteWriter(table.source().oid(), notice.writer()));
             droppedPartitions.add(oid);
         }
     }

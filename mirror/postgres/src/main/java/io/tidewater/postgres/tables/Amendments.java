@@ -16,8 +16,7 @@ public final class Amendments {
     private static final Pattern LABELS = Pattern.compile("^enum\\((?:E?'[^']*+'|,)*+\\)");
 
     private static final String IDENTIFIER = "((?:\"[^\"]*+\")++|[^.\\[]++)";
-    private static final Pattern ENUM =
-            Pattern.compile("(%s) %s\\.%2$s(.*)".formatted(LABELS.pattern(), IDENTIFIER));
+    private static final Pattern ENUM = Pattern.compile("(%s) %s\\.%2$s(.*)".formatted(LABELS.pattern(), IDENTIFIER));
 
     private Amendments() {}
 
@@ -32,7 +31,9 @@ public final class Amendments {
             case SharedChange.EnumName name ->
                 table.with(
                         table.namespace(),
-                        table.columns().stream().map(column -> withName(column, name)).toList(),
+                        table.columns().stream()
+                                .map(column -> withName(column, name))
+                                .toList(),
                         table.spellings(),
                         table.attributes());
             case SharedChange.Restriction it ->
@@ -88,7 +89,12 @@ public final class Amendments {
         return old.matches()
                 ? retyped(
                         column,
-                        "%s %s.%s%s".formatted(old.group(1), change.namespace(), change.name().orElse(old.group(3)), old.group(4)),
+                        "%s %s.%s%s"
+                                .formatted(
+                                        old.group(1),
+                                        change.namespace(),
+                                        change.name().orElse(old.group(3)),
+                                        old.group(4)),
                         column.spelledBy())
                 : column;
     }

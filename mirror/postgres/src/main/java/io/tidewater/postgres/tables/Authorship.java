@@ -63,13 +63,14 @@ public final class Authorship {
     /** Completes it with what its writer could not see. */
     public void note(SharedChange logged) {
         SharedChange change = switch (logged) {
-            case SharedChange.Labels labels when latest(labels.object()) instanceof SharedChange.Labels earlier ->
-                labels.after(earlier);
-            case SharedChange.EnumName name when latest(name.object()) instanceof SharedChange.EnumName earlier ->
-                name.after(earlier);
+            case SharedChange.Labels labels
+            when latest(labels.object()) instanceof SharedChange.Labels earlier -> labels.after(earlier);
+            case SharedChange.EnumName name
+            when latest(name.object()) instanceof SharedChange.EnumName earlier -> name.after(earlier);
             default -> logged;
         };
-        if (change instanceof SharedChange.EnumName name && latest(name.schema()) instanceof SharedChange.Schema schema) {
+        if (change instanceof SharedChange.EnumName name
+                && latest(name.schema()) instanceof SharedChange.Schema schema) {
             change = name.in(schema, name.writer());
         }
         newChanges.put(change.object(), change);

@@ -91,11 +91,17 @@ public sealed interface SharedChange {
             }
             // If it has left the schema, the rename of that does not concern it.
             return new EnumName(
-                    object, writer, type, earlier.schema, schema == earlier.schema ? namespace : earlier.namespace, earlier.name);
+                    object,
+                    writer,
+                    type,
+                    earlier.schema,
+                    schema == earlier.schema ? namespace : earlier.namespace,
+                    earlier.name);
         }
 
         EnumName in(Schema renamed, long lastWriter) {
-            return new EnumName(object, lastWriter, type, schema, renamed.quoted().orElse(namespace), name);
+            return new EnumName(
+                    object, lastWriter, type, schema, renamed.quoted().orElse(namespace), name);
         }
     }
 

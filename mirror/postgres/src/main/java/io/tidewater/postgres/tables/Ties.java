@@ -16,7 +16,9 @@ public record Ties(Map<Long, Long> published, Map<Long, Long> attached) {
 
     /** Whether all that both have are the same. A first entry loses nothing: what it newly publishes awaits its copy. */
     public boolean continues(Ties earlier) {
-        return Maps.difference(published, Maps.filterValues(earlier.published, entry -> entry != 0)).entriesDiffering().isEmpty()
+        return Maps.difference(published, Maps.filterValues(earlier.published, entry -> entry != 0))
+                        .entriesDiffering()
+                        .isEmpty()
                 && Maps.difference(attached, earlier.attached)
                         .entriesDiffering()
                         .isEmpty();
