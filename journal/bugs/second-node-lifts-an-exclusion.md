@@ -12,4 +12,4 @@
 
 **Cost.** Such a node does not take over until it is restarted, and says so only once it is needed. Each start reads capture's catalog once more.
 
-**What stays.** A node that is started with an old file cannot be told from an operator who lifts the exclusion. Nor can one that first reaches the store after the change.
+A node that is started with an old file, or first reaches the store after the change, was [another bug](old-file-lifts-an-exclusion.md).

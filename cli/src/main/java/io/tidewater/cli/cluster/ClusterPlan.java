@@ -1,4 +1,5 @@
 package io.tidewater.cli.cluster;
+import io.tidewater.postgres.database.ChoiceHistory;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
@@ -95,7 +96,7 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
                 grow(nodes, role, count, base, dir);
             }
         });
-        return config.withNodes(nodes).withSettings(settings);
+        return ChoiceHistory.revised(config, config.withNodes(nodes).withSettings(settings));
     }
 
     /** The new node comes last. It holds bytes and serves S3, and does not vote. */

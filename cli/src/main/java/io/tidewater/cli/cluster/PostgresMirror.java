@@ -1,4 +1,5 @@
 package io.tidewater.cli.cluster;
+import io.tidewater.postgres.database.ChoiceHistory;
 
 import com.google.common.collect.Streams;
 import io.tidewater.base.AdminClient;
@@ -135,6 +136,7 @@ public final class PostgresMirror {
             if (Installation.exists(link)) {
                 InstalledSettings.requireMatches(link, config, earlier);
             }
+            ChoiceHistory.inDatabase(link).refuseOldFile(config);
             return true;
         });
     }

@@ -53,6 +53,10 @@ public final class Settings {
             "source.allow_columns",
             "",
             "PostgreSQL: later columns to mirror although they are named like an excluded one, as a list such as `doors.pin`.");
+    public static final Setting<Long> SOURCE_REVISION = count(
+            "source.revision",
+            "1",
+            "PostgreSQL: raise it to [let in again](postgresql.md#choosing-tables-and-columns) what a change of the file has left out. `up --set` does so itself.");
     /**
      * {@code dense} stores a row in 27.9 bytes and not 47.1, and writes it in 0.83 µs and not 0.37. Off because the
      * peak is short of processor time and not of disk. Turn it on when the rows would outgrow the disk. See

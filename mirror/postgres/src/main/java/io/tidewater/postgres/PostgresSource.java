@@ -1,4 +1,5 @@
 package io.tidewater.postgres;
+import io.tidewater.postgres.database.ChoiceHistory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -173,7 +174,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         repair.fitLogs();
         Optional<Catalog.Stored> stored = catalogAt(published);
         Catalog.Stored catalog = stored.orElseGet(() -> salvageCatalog(cursor));
-        configure(link, RecordedChoice.of(catalog));
+        configure(link, catalog);
         if (!Installation.isIntact(link)) {
             Slot.drop(link); // Its log may lack changes from now on.
             throw new UserError(
@@ -232,8 +233,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                         .isPresent());
     }
 
-    private void configure(Link link, RecordedChoice recorded) {
+    private void configure(Link link, Catalog.Stored catalog) {
+        RecordedChoice recorded = RecordedChoice.of(catalog);
         staleSettings.refuse(recorded);
+        ChoiceHistory.inMirror(catalog).refuseOldFile(context.config());
         Attributes earlier = recorded.settings().orElse(Attributes.NONE);
         IncludedTables.requireMatches(link, context.config(), earlier);
         Installation.update(link, context.config(), earlier);

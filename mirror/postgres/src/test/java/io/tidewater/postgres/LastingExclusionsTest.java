@@ -272,9 +272,43 @@ class LastingExclusionsTest extends OnEachVersion {
             assertThatThrownBy(resume).hasMessageContaining("Restart it");
             assertThat(awaitsRestart()).isFalse();
         }
+    }
+
+    @Test
+    void norDoesOneThatIsStartedWithAnOldFile() throws IOException {
+        rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn");
+        rig.start();
+        rig.stopCapture();
+        Map<String, byte[]> older = rig.backUp();
+        rig.set("source.exclude_columns", "users.ssn");
+        rig.startCapture();
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("users", ID));
+        rig.stopCapture();
+        Map<String, byte[]> newer = rig.backUp();
         rig.set("source.exclude_columns", "");
+
+        rig.restore(older); // Only the database knows.
+        assertRefusesOldFile();
+        assertThatThrownBy(rig::install).hasMessageContaining("may be an old one");
+
+        rig.restore(newer); // Only the mirror knows.
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        rig.install();
+        assertRefusesOldFile();
+
+        rig.set("source.revision", "2");
         rig.startCapture();
         assertThat(contentsOnceServing()).isEqualTo(Map.of("users", List.of("1|hidden")));
+    }
+
+    private void assertRefusesOldFile() throws IOException {
+        rig.startCapture();
+        Eventually.until("it has tried", () -> rig.report().leader() || rig.problems().toString().contains("has stopped"));
+        assertThat(rig.problems().toString())
+                .contains("source.exclude_columns lacks 'users.ssn'", "set source.revision to 2");
+        rig.stopCapture();
     }
 
     private boolean awaitsRestart() {

@@ -34,9 +34,10 @@ public final class Exclusions {
                         Settings.SOURCE_EXCLUDE_TABLES,
                         Settings.SOURCE_EXCLUDE_COLUMNS,
                         Settings.SOURCE_ALLOW_TABLES,
-                        Settings.SOURCE_ALLOW_COLUMNS)
-                .filter(setting -> !config.get(setting).equals(setting.defaultText()))
-                .collect(Collectors.toMap(Setting::name, config::get)));
+                        Settings.SOURCE_ALLOW_COLUMNS,
+                        Settings.SOURCE_REVISION)
+                .filter(setting -> !config.get(setting).toString().equals(setting.defaultText()))
+                .collect(Collectors.toMap(Setting::name, setting -> config.get(setting).toString())));
     }
 
     /** Whether a {@link #choice} sets this very pattern. */

@@ -133,6 +133,7 @@ public final class Installation {
     }
 
     private static void configure(Link link, ClusterConfig config) {
+        ChoiceHistory.inDatabase(link).refuseOldFile(config);
         InstalledSettings.of(config).record(link);
         link.update("SELECT @mirror@.keep_prefix(?)", Database.of(config).messagePrefix());
         link.update("SELECT @mirror@.fit_privileges()");

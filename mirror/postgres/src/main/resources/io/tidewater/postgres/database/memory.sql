@@ -11,6 +11,12 @@ CREATE OR REPLACE FUNCTION @mirror@.united (one jsonb, other jsonb) RETURNS json
       jsonb_array_elements_text(lists.value) names(name) GROUP BY key) grouped(key, names)
 $$;
 
+-- The choices of tables and columns that have been in force, by the settings and by one more such record.
+CREATE OR REPLACE FUNCTION @mirror@.choices_with (other jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN (SELECT coalesce(jsonb_agg(DISTINCT choice), '[]') FROM unnest(ARRAY[@mirror@.settings(), other]) records(record),
+  jsonb_array_elements(coalesce(record -> 'choices', '[]') || jsonb_build_array(record -> 'choice')) choices(choice) WHERE choice <> 'null');
+END $$;
+
 -- Brings the record up to date, and returns all of it. Unless it is thorough, it relies on the notes for columns.
 CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -41,7 +47,8 @@ BEGIN
   PERFORM @mirror@.keep('table_aliases', table_names);
   RETURN tables || jsonb_build_object('excluded_columns', of_columns, 'excluded_tables', of_tables,
     'aliases', column_names, 'table_aliases', table_names,
-    'choice', coalesce(@mirror@.settings() -> 'choice', '{}'), 'chosen_in', @mirror@.settings() -> 'chosen_in');
+    'choice', coalesce(@mirror@.settings() -> 'choice', '{}'), 'chosen_in', @mirror@.settings() -> 'chosen_in',
+    'choices', @mirror@.choices_with('{}'));
 END $$;
 
 -- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
@@ -49,6 +56,7 @@ CREATE OR REPLACE FUNCTION @mirror@.recall (memory jsonb, same_database boolean)
 BEGIN
   PERFORM @mirror@.keep('aliases', @mirror@.united(@mirror@.aliases(), memory -> 'aliases'));
   PERFORM @mirror@.keep('table_aliases', @mirror@.united(@mirror@.table_aliases(), memory -> 'table_aliases'));
+  PERFORM @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('choices', @mirror@.choices_with(memory)));
   -- A new installation takes every table to be older than the patterns.
   PERFORM @mirror@.keep('settings', jsonb_set(@mirror@.settings(), '{excluded_columns}', coalesce(jsonb_object_agg(key,
     value || jsonb_build_object('earlier_tables', CASE WHEN memory -> 'excluded_columns' -> key IS NULL THEN value -> 'earlier_tables'
@@ -71,7 +79,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.configure (wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   wanted := wanted || jsonb_build_object('chosen_in', CASE WHEN wanted -> 'choice' = coalesce(@mirror@.settings() -> 'choice', '{}')
-    THEN @mirror@.settings() ->> 'chosen_in' ELSE pg_current_xact_id()::text END);
+    THEN @mirror@.settings() ->> 'chosen_in' ELSE pg_current_xact_id()::text END, 'choices', @mirror@.choices_with(wanted));
   PERFORM @mirror@.keep('settings', jsonb_set(wanted, '{excluded_columns}', coalesce(jsonb_object_agg(key,
     value || jsonb_build_object('earlier_tables', coalesce(@mirror@.settings() #> ARRAY['excluded_columns', key, 'earlier_tables'],
       to_jsonb(ARRAY(SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384))))), '{}')))
