@@ -30,7 +30,7 @@
 
 **A first fix that fell short** knew a former primary by its slot, so one that had lost the slot passed for a restore. `HistoryTest.norIsOneThatHasLostTheSlot` shows that.
 
-**What no rule can tell.** A standby that was promoted for a trial, and is the only server that answers, is followed as after any failover that lost commits.
+A standby that was promoted for a trial was [another bug](trial-promotion-is-followed.md).
 
 **Tried to break it,** before the trace was added. On PostgreSQL 15 and 18 with two hosts in the URL: a restart, a crash, a crash while the standby hung, a switchover and back, a restore of a backup from the first timeline, its restart, and a recovery that reused a timeline's number.
 The mirror matched the source after each. Only the restores and the first switchover on 15, which has no slot on the standby, caused a new copy. Beside the hanging standby, capture once took 18 s to go on. `pg_upgrade` was not tried.

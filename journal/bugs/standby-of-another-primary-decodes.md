@@ -12,6 +12,7 @@
 
 **Cost.** One small query for each stretch on a standby.
 
-**What stays.** A copy of the running primary's disk, started without a promotion, has the same trace. A standby of that copy must not be in `source.url`.
+**A first fix that fell short.** A copy of the running primary's disk, started without a promotion, has the same trace, and `LanesTest.aStandbyOfACopyOfThePrimarysDiskDecodesNothing` showed on real servers that its standby was accepted.
+So capture now writes a random word on the primary whenever it turns to a standby, which must replay it within 10 s. That is one small commit for each catch-up, and for each retry.
 
 **Tried to break it.** On PostgreSQL 18 with an ordinary standby, the mirror matched the source under heavy writes, before and after a restart of the primary. The standby lagged and decoded nothing, so this shows only that the primary takes over. After the restart it was refused as of another history, as it is until it replays the new trace. Two promotions were not tried.

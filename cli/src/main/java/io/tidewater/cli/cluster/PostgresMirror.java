@@ -55,7 +55,7 @@ public final class PostgresMirror {
         try (Link link = Primaries.sole(config).connect()) {
             if (Trace.overrule(link)) {
                 System.out.println(
-                        "Capture took this server for a former primary. It now copies every table from it, and gives up the commits that it lacks.");
+                        "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
             }
         }
         System.out.println("Tables and columns that the mirror has withheld stay out, even if they are listed above.");

@@ -65,6 +65,25 @@ record Lineage(
         return server.run().timeline().equals(timeline) && !hasLeft(server);
     }
 
+    /** Of servers that take writes side by side, all but the one that the mirror follows. That is all, if nothing tells which it is. */
+    List<Server> rivalsAmong(List<Server> primaries) {
+        if (equals(UNKNOWN)) {
+            return List.of();
+        }
+        List<Server> fitting =
+                primaries.stream().filter(it -> isOn(it) && !isRival(it)).toList();
+        // A copy of its disk has its timeline, but another start.
+        List<Server> followed = fitting.size() == 1
+                ? fitting
+                : fitting.stream().filter(it -> it.trace().isOfThisRun()).toList();
+        return primaries.stream().filter(it -> !followed.contains(it)).toList();
+    }
+
+    /** Whether the server has been among {@link #rivalsAmong} since the last departure. */
+    boolean isRival(Server server) {
+        return server.trace().rivals().equals(stage());
+    }
+
     /**
      * Whether the server may be a former primary. One whose log lacks a commit that it would have written is a backup.
      * Nothing tells any other backup of a former primary from the server itself, so that takes the operator's word.

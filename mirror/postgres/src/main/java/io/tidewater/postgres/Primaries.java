@@ -1,4 +1,5 @@
 package io.tidewater.postgres;
+import java.util.function.Consumer;
 
 import static java.util.stream.Collectors.joining;
 
@@ -100,21 +101,35 @@ public final class Primaries {
         List<Server> candidates =
                 primaries.stream().filter(server -> !lineage.hasLeft(server)).toList();
         if (candidates.isEmpty()) {
-            for (Server former : primaries) {
-                try (Link link = database.on(former).connect(PATIENCE)) {
-                    Trace.refuse(link, lineage.stage());
-                }
-            }
+            tell(database, primaries, link -> Trace.refuse(link, lineage.stage()));
             throw new UserError(
                     "%s leads to a former primary or a backup of one, which lacks the commits since the mirror left it. Tidewater waits for the present primary. To give those commits up and copy every table from this server, run `tidewater postgres install`."
                             .formatted(primaries.getFirst().host()));
         }
         if (candidates.stream().map(Server::run).distinct().count() > 1) {
+            tell(database, lineage.rivalsAmong(candidates), link -> Trace.noteRivalry(link, lineage.stage()));
             throw new UserError(
                     "%s each take writes, and Tidewater cannot tell which is the primary. Stop the wrong one, or take it out of source.url."
                             .formatted(candidates.stream().map(Server::host).collect(joining(" and "))));
         }
-        return candidates.getFirst();
+        Server chosen = candidates.getFirst();
+        // A silent host may be the real primary, which is only restarting or cut off.
+        if (lineage.isRival(chosen)
+                && answers.stream().anyMatch(answer -> answer.state() != CompletableFuture.State.SUCCESS)) {
+            tell(database, List.of(chosen), link -> Trace.refuse(link, lineage.stage()));
+            throw new UserError(
+                    "%s took writes beside the primary, as after a promotion for a trial, and another host does not answer. Tidewater waits for that host. To follow this server, and give up the commits that it lacks, run `tidewater postgres install`."
+                            .formatted(chosen.host()));
+        }
+        return chosen;
+    }
+
+    private static void tell(Database database, List<Server> servers, Consumer<Link> note) {
+        for (Server server : servers) {
+            try (Link link = database.on(server).connect(PATIENCE)) {
+                note.accept(link);
+            }
+        }
     }
 
     /** @param isExpected once such a server has answered, the other hosts get only a moment more */

@@ -409,6 +409,31 @@ class HistoryTest {
     }
 
     @Test
+    void aTrialIsNotFollowedWhileThePrimaryRestarts() throws Exception {
+        TestPostgres trial = standby(false);
+        long history = rig.history();
+        trial.promote();
+        rig.awaitProblem("cannot tell which is the primary");
+        rig.sql("DELETE FROM t WHERE id > 500");
+        rig.stopCapture();
+        primary.stop();
+        rig.startCapture();
+
+        Eventually.until(
+                "capture has judged it",
+                () -> rig.history() != history || rig.problems().toString().contains("took writes beside the primary"));
+        assertThat(rig.history()).as("the primary's history").isEqualTo(history);
+        primary.start();
+        rig.awaitProblem("cannot tell which is the primary");
+
+        primary.stop();
+        rig.moveTo(trial);
+        overrule();
+        Eventually.until("the operator's choice is copied", () -> rig.history() != history);
+        rig.assertMirrored();
+    }
+
+    @Test
     void captureMovesWithTheAddressThoughTheFormerPrimaryRuns() throws Exception {
         TestPostgres successor = standby(false);
         try (var address = new Relay(primary.port())) {

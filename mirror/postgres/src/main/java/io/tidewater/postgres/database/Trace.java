@@ -1,4 +1,5 @@
 package io.tidewater.postgres.database;
+import io.tidewater.base.Environment;
 
 /**
  * What capture last left in the database, in the function {@code history}. Standbys and backups inherit it. All is zero
@@ -8,9 +9,10 @@ package io.tidewater.postgres.database;
  * @param position the last that was published before that resume
  * @param isOfThisRun whether it was left on this very server, since its last start
  * @param succeeds the stage of the mirror's lineage at which this server may be followed, whatever its timeline
+ * @param rivals the stage at which this server was seen to take writes beside the one that the mirror followed
  */
-public record Trace(long history, long position, boolean isOfThisRun, String succeeds) {
-    private static final Trace NONE = new Trace(0, 0, false, "");
+public record Trace(long history, long position, boolean isOfThisRun, String succeeds, String rivals) {
+    private static final Trace NONE = new Trace(0, 0, false, "", "");
 
     static Trace find(Link link) {
         if (!Installation.has(link, "history")) {
@@ -18,8 +20,9 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
         }
         return link.one("""
                 SELECT (h ->> 'history')::bigint, (h ->> 'position')::bigint,
-                  (h ->> 'server_start')::timestamptz = pg_postmaster_start_time(), coalesce(h ->> 'succeeds', '')
-                FROM @mirror@.history() h""", row -> new Trace(row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4)));
+                  (h ->> 'server_start')::timestamptz = pg_postmaster_start_time(), coalesce(h ->> 'succeeds', ''),
+                  coalesce(h ->> 'rivals', '')
+                FROM @mirror@.history() h""", row -> new Trace(row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4), row.getString(5)));
     }
 
     /** When the server on which it was left had started, which tells that run from any other. Empty if there is none. */
@@ -37,17 +40,38 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
 
     /** Notes that capture does not follow this server at a stage, which {@link #overrule} can then change. */
     public static void refuse(Link link, String stage) {
+        add(link, "refused", stage);
+    }
+
+    /** See {@link #rivals}. */
+    public static void noteRivalry(Link link, String stage) {
+        add(link, "rivals", stage);
+    }
+
+    /** Writes a word that no copy of this server has so far, and which only its standbys get. */
+    public static String leaveProbe(Link link) {
+        String probe = Environment.SYSTEM.newId().toString();
+        add(link, "probe", probe);
+        return probe;
+    }
+
+    public static boolean hasProbe(Link link, String probe) {
+        return link.one("SELECT coalesce(@mirror@.history() ->> 'probe', '')", row -> row.getString(1)).equals(probe);
+    }
+
+    private static void add(Link link, String name, String value) {
         if (Installation.has(link, "history")) {
             link.update(
-                    "SELECT @mirror@.keep('history', @mirror@.history() || jsonb_build_object('refused', ?::text))",
-                    stage);
+                    "SELECT @mirror@.keep('history', @mirror@.history() || jsonb_build_object(?::text, ?::text))",
+                    name,
+                    value);
         }
     }
 
     /** The operator's word that this server is the primary. Returns false if capture has not refused it. */
     public static boolean overrule(Link link) {
         return !link.query("""
-                        SELECT @mirror@.keep('history', (h - 'refused') || jsonb_build_object('succeeds', h -> 'refused'))
+                        SELECT @mirror@.keep('history', (h - 'refused' - 'rivals') || jsonb_build_object('succeeds', h -> 'refused'))
                         FROM @mirror@.history() h WHERE h -> 'refused' IS NOT NULL""", _ -> true).isEmpty();
     }
 }

@@ -121,7 +121,7 @@ final class CatchUp implements AutoCloseable {
         }
         Future<?> advancing = threads.submit(() -> keepAdvancing(history));
         for (Duration delay = Duration.ZERO; ; delay = StandbyLanes.RETRY) {
-            try (var standby = new StandbyLanes(secondary, delay, server -> openOn(server, history))) {
+            try (var standby = new StandbyLanes(secondary, delay, this::openOn)) {
                 try (Lanes primary = Lanes.onPrimary(database, options.lanes(), options.binary())) {
                     if (read(primary, Optional.of(standby), advancing) == Ending.CALM) {
                         return;
@@ -140,8 +140,11 @@ final class CatchUp implements AutoCloseable {
         }
     }
 
-    private Lanes openOn(Database standby, String history) {
-        Lanes lanes = Lanes.onStandby(standby, options.lanes(), options.binary(), history);
+    private Lanes openOn(Database standby) {
+        Lanes lanes;
+        try (Link primary = links.connectForReplication(Map.of())) {
+            lanes = Lanes.onStandby(standby, options.lanes(), options.binary(), primary);
+        }
         try (Link primary = links.connect()) {
             if (Slot.endOfLog(primary) - lanes.start() > options.stretchBytes()) {
                 throw new UserError("It is too far behind.");

@@ -1,4 +1,7 @@
 package io.tidewater.postgres.stream;
+import io.tidewater.base.UserError;
+import io.tidewater.base.RetryPolicy;
+import io.tidewater.base.Environment;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -35,6 +38,8 @@ final class Lanes implements AutoCloseable {
     /** A standby gets only short stretches, and nothing else would notice that it has frozen. */
     private static final Duration STANDBY_SILENCE = Duration.ofSeconds(10);
 
+    private static final RetryPolicy UNTIL_REPLAYED = RetryPolicy.every(Duration.ofMillis(100)).atMost(100);
+
     /**
      * @param rows at the first of them
      * @param reread how much log before the stretch had to be read as well
@@ -58,18 +63,28 @@ final class Lanes implements AutoCloseable {
     private TemporarySlot finder;
     private long found;
 
-    /** @param primaryHistory null for the primary itself, whose slots start as copies of the mirror's */
-    private Lanes(Database server, int count, boolean binary, @Nullable String primaryHistory) {
+    /** What a standby must have of its primary. See {@link #historyOf} and {@link Trace#leaveProbe}. */
+    private record Descent(String history, String probe) {}
+
+    /** @param descent null for the primary itself, whose slots start as copies of the mirror's */
+    private Lanes(Database server, int count, boolean binary, @Nullable Descent descent) {
         this.links = new Links(server);
         this.binary = binary;
         this.count = count;
-        this.primaryHistory = primaryHistory;
-        this.isStandby = primaryHistory != null;
+        this.primaryHistory = descent == null ? null : descent.history();
+        this.isStandby = descent != null;
         this.patience = isStandby ? STANDBY_SILENCE : Duration.ZERO;
         try {
             Link replication = connectForReplication();
             requireHistory(replication);
-            this.finder = primaryHistory == null
+            if (descent != null
+                    && !UNTIL_REPLAYED.poll(
+                            Environment.SYSTEM,
+                            () -> Trace.hasProbe(replication, descent.probe()),
+                            Boolean::booleanValue)) {
+                throw new UserError("It does not get what the primary writes.");
+            }
+            this.finder = descent == null
                     ? TemporarySlot.copyOf(replication, replication.named("@mirror@"))
                     : TemporarySlot.create(replication);
             this.start = finder.confirmed();
@@ -90,9 +105,14 @@ final class Lanes implements AutoCloseable {
         return new Lanes(database, count, binary, null);
     }
 
-    /** They can decode only log that is written after this call, which waits for the transactions that are open. */
-    static Lanes onStandby(Database standby, int count, boolean binary, String primaryHistory) {
-        return new Lanes(standby, count, binary, primaryHistory);
+    /**
+     * They can decode only log that is written after this call, which waits for the transactions that are open. A copy of
+     * the primary's disk has its history, so the standby must also replay something that the primary writes now.
+     *
+     * @param primary a connection for replication
+     */
+    static Lanes onStandby(Database standby, int count, boolean binary, Link primary) {
+        return new Lanes(standby, count, binary, new Descent(historyOf(primary), Trace.leaveProbe(primary)));
     }
 
     /**

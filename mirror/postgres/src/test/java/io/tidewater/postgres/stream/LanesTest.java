@@ -29,14 +29,7 @@ class LanesTest {
                 TestPostgres standby = primary.baseBackup("--write-recovery-conf");
                 Link replication = database(primary).connectForReplication(Map.of())) {
             standby.start();
-            String history = Lanes.historyOf(replication);
-            CompletableFuture<Lanes> opening = CompletableFuture.supplyAsync(
-                    () -> Lanes.onStandby(database(standby), 1, true, history), Environment.SYSTEM.io());
-            Eventually.until("the standby has a point to decode from", () -> {
-                replication.run("SELECT pg_log_standby_snapshot(); SELECT pg_logical_emit_message(true, 'test', '')");
-                return opening.isDone();
-            });
-            try (Lanes lanes = opening.join();
+            try (Lanes lanes = open(standby, primary, replication);
                     Link promoted = database(standby).connect()) {
                 standby.promote();
                 promoted.run("SELECT pg_logical_emit_message(true, 'test', 'another history')");
@@ -61,13 +54,43 @@ class LanesTest {
             try (Link link = database(followed).connect();
                     Link replication = database(followed).connectForReplication(Map.of())) {
                 Trace.leave(link, 1, 0, "", 0);
-                String history = Lanes.historyOf(replication);
 
-                assertThatThrownBy(() -> Lanes.onStandby(database(other), 1, true, history)
+                assertThatThrownBy(() -> Lanes.onStandby(database(other), 1, true, replication)
                                 .close())
                         .hasMessageContaining("does not have the primary's history");
             }
         }
+    }
+
+    @Test
+    void aStandbyOfACopyOfThePrimarysDiskDecodesNothing() throws Exception {
+        try (TestPostgres primary = install(TestPostgres.start(18, "hot_standby_feedback = on"));
+                Link link = database(primary).connect();
+                Link replication = database(primary).connectForReplication(Map.of())) {
+            Trace.leave(link, 1, 0, "", 0);
+            try (TestPostgres copy = primary.baseBackup()) {
+                copy.start();
+                try (TestPostgres standby = copy.baseBackup("--write-recovery-conf")) {
+                    standby.start();
+
+                    assertThatThrownBy(() -> open(standby, copy, replication).close())
+                            .hasMessageContaining("does not get what the primary writes");
+                }
+            }
+        }
+    }
+
+    /** @param upstream the server that the standby follows */
+    private Lanes open(TestPostgres standby, TestPostgres upstream, Link mirrored) {
+        CompletableFuture<Lanes> opening = CompletableFuture.supplyAsync(
+                () -> Lanes.onStandby(database(standby), 1, true, mirrored), Environment.SYSTEM.io());
+        try (Link link = database(upstream).connect()) {
+            Eventually.until("the standby has a point to decode from", () -> {
+                link.run("SELECT pg_log_standby_snapshot(); SELECT pg_logical_emit_message(true, 'test', '')");
+                return opening.isDone();
+            });
+        }
+        return opening.join();
     }
 
     private TestPostgres install(TestPostgres server) {

@@ -1,0 +1,17 @@
+# A standby that was promoted for a trial passed for the primary's successor
+
+**Found by** a tester (a model) who read [the fix for former primaries](former-primary-is-followed.md).
+
+**How it showed.** With both hosts in the URL, a standby was promoted while the primary ran on, and capture stopped as it should. Then the primary restarted.
+In those seconds capture copied everything from the trial. The mirror served its rows, and took the real primary for a former one.
+
+**Cause.** Each resume judged only the hosts that answered, and forgot that two had taken writes side by side.
+
+**Fix.** Capture notes that in the trace of each server but the one that it followed. Such a server is not followed while any host is silent, unless `postgres install` says so.
+The note outlasts restarts of capture, and goes when the server is rebuilt as a standby.
+
+**Test.** `HistoryTest.aTrialIsNotFollowedWhileThePrimaryRestarts`.
+
+**Cost.** A real failover that promotes before it stops the old primary looks the same. If capture saw both take writes, it waits until the old one is back as a standby or out of the URL, or for `postgres install`.
+
+**What no rule can tell.** If capture never reaches both at once, it sees a primary that is gone and a successor, as in any failover or restore. That includes one address that is moved to the trial.
