@@ -12,5 +12,16 @@
 
 **Cost.** One write of 16 bytes for each batch, with no sync.
 
-**What stays.** If the folder is lost or restored as well, capture has nothing that tells of the later positions. The manual says so.
- `HistoryTest.positionsGoOnRisingWhenCapturesFolderIsLostAsWell` is a `@KnownBug`. Asking the query nodes, whose folders may know, has not been tried.
+**A first fix that fell short** relied on capture's folder alone. With that lost, a real cluster showed the same again, after a base backup and after a copy of the disk. Two more witnesses now speak:
+
+- Apply and query nodes keep the note too, once a second, and report it as `highest_position`. Capture asks each until it has answered once (`Witnesses`). An answer past the store's head has the effect of its own note.
+- A new copy begins at least 10^9 positions a second past the bucket's last commit, unless PostgreSQL or this capture process has run since that commit. No history can have come further, so a base backup needs no folder.
+- An empty bucket ignored even capture's own note, as a tester (a model) showed. It now heeds the notes, and counts the time from the server's start that the database's trace records.
+
+The tests are `HistoryTest.theClockSeesToThatIfTheSlotAndEveryFolderAreLost`, `andIfTheBucketIsLostToo` and `soDoesAQueryNodeThatRemembersThemHoweverLateItStarts`.
+
+**Their costs.** After a restart of PostgreSQL and capture, a node that is down delays capture by up to 5 s. Positions stop being LSNs after such a new copy even if the log did not go back, and pass 2^53 once the skipped time adds up to 104 days.
+
+**What stays.** Suppose that the bucket and PostgreSQL's disk, with the slot, go back to one moment, and every folder is lost or as old. Each byte that Tidewater can read is then as after a plain restart, where it must go on without a copy.
+The clock cannot tell an old backup from a long stop. Raising positions by it at each restart would not do either: readers of feeds need the `truncate` of a new copy. `HistoryTest.positionsGoOnRisingWhenEverythingIsTakenBackToOneMoment` is a `@KnownBug`.
+A node that first answers once positions have passed its note proves nothing.

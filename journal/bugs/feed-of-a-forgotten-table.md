@@ -7,13 +7,12 @@ The same happened to a later namesake of a table that had come and gone since th
 
 **Cause.** A feed began with a truncation only if capture's catalog knew the name, and the restore had taken the catalog back.
 
-**Fix.** Every table of a new copy of everything begins with a truncation. If the slot is ahead of the metalog, or the catalog was salvaged, every name counts as a former one from then on.
+**Fix.** Every table of a new copy of everything begins with a truncation, and so does every table that is created later. The same holds in an empty store if the database has a trace of the mirror, or a node remembers a position.
+A rename needs nothing: the reader of a forgotten name has yet to reach the truncation with which the renamed table's feed begins.
 
-**Test.** `FeedTest.soDoesThatOfATableWhichARestoredBucketHasForgotten`, which fails without the fix.
+**Test.** `FeedTest.soDoesThatOfATableWhichTheBucketHasForgotten`, for a restored bucket with and without the slot, and an emptied one.
 
-**Cost.** Once every name counts, a large transaction that creates a table and fills it is no longer uploaded while it is open, as was already so for a namesake. A new copy that is interrupted also leaves the slot ahead.
+**Cost.** After any new copy of everything, a large transaction that creates a table and fills it is no longer uploaded while it is open, as was already so for a namesake.
 
-**Left.** If the slot is lost too, a restore cannot be told from a failover. A table that came and went since the backup, and is created again after the new copy, then gets no truncation.
-
-**Tried to break it.** Reading showed no way to lose the truncation but the one above. It did show a further cost, since every name counts for good.
-Each later rename of a table, or move to another schema, is taken for one to another's name. Its feed starts over, and it is copied again if it has over 10M rows or the same transaction wrote to it.
+**A first fix that fell short** did so for later tables only if the slot was ahead of the metalog, so a real cluster that had lost the slot too still showed the bug.
+It also took every later rename for one to another's name, which restarted the feed, and copied the table again if the transaction had written to it.

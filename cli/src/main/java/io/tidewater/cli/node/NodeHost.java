@@ -1,4 +1,9 @@
 package io.tidewater.cli.node;
+import io.tidewater.base.Settings;
+import io.tidewater.base.Role;
+import io.tidewater.base.HighestPosition;
+import java.util.Set;
+import java.util.Optional;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -26,14 +31,23 @@ public final class NodeHost {
     private static final int FAILED = 1;
 
     private final S3ObjectStore store;
+
+    /** Capture keeps its own, exactly. */
+    private final Optional<HighestPosition> highest;
+
     private volatile @Nullable Node node;
 
     private NodeHost(NodeContext context) {
         store = S3ObjectStore.open(context.config());
+        highest = Set.of(Role.QUERY, Role.APPLY).contains(context.self().role())
+                        && !context.get(Settings.SOURCE_URL).isEmpty()
+                ? Optional.of(new HighestPosition(context))
+                : Optional.empty();
     }
 
     private void register(Metrics metrics) {
         store.register(metrics);
+        highest.ifPresent(it -> it.register(metrics));
         metrics.watch(Gauges.PID, ProcessHandle.current()::pid);
         // A child that ends between two reads is missed by both, and a counter must not fall.
         var cpuSeconds = new DoubleAccumulator(Math::max, 0);
@@ -70,7 +84,7 @@ public final class NodeHost {
             Runtime.getRuntime().halt(0);
         }));
         try {
-            host.logChanges();
+            host.watch(context.metrics());
         } catch (InterruptedException | RuntimeException | Error e) {
             Thread main = Thread.currentThread();
             main.getUncaughtExceptionHandler().uncaughtException(main, e);
@@ -86,8 +100,8 @@ public final class NodeHost {
         }
     }
 
-    /** Puts each stall's cause, and each change of leader, in the log once. */
-    private void logChanges() throws InterruptedException {
+    /** Puts each stall's cause, and each change of leader, in the log once, and keeps the highest position. */
+    private void watch(Metrics metrics) throws InterruptedException {
         NodeReport before = STARTING;
         while (true) {
             NodeReport now = report();
@@ -101,6 +115,8 @@ public final class NodeHost {
                 LOG.info(now.leader() ? "This node leads." : "This node no longer leads.");
             }
             before = now;
+            highest.ifPresent(it -> metrics.gauge(Gauges.CAPTURED_POSITION)
+                    .ifPresent(position -> it.note(HighestPosition.fromGauge(position))));
             Thread.sleep(Duration.ofSeconds(1));
         }
     }

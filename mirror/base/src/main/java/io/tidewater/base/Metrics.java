@@ -1,4 +1,5 @@
 package io.tidewater.base;
+import java.util.OptionalDouble;
 
 import com.google.common.math.DoubleMath;
 import io.micrometer.core.instrument.Clock;
@@ -83,6 +84,14 @@ public final class Metrics {
     /** A figure that is left out reads as NaN there. */
     public void publishTo(MeterRegistry other) {
         registry.add(other);
+    }
+
+    /** One figure, without the cost of reading the others. */
+    public OptionalDouble gauge(String name) {
+        return registry.find(name).gauges().stream()
+                .mapToDouble(Gauge::value)
+                .filter(value -> !Double.isNaN(value))
+                .findFirst();
     }
 
     /** In the form of {@link NodeReport#gauges}. */

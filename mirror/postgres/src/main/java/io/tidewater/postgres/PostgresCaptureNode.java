@@ -40,6 +40,7 @@ public final class PostgresCaptureNode implements Node {
         this.context = context;
         this.store = store;
         this.source = new PostgresSource(context, store);
+        source.witnesses().start();
         this.capture = CaptureWorker.start(context, store, source);
         register(context.metrics());
     }
@@ -182,6 +183,7 @@ public final class PostgresCaptureNode implements Node {
 
     @Override
     public void close() {
+        source.witnesses().close();
         source.cancel();
         capture.close();
         source.close();

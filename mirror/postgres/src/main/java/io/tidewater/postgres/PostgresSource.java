@@ -1,4 +1,5 @@
 package io.tidewater.postgres;
+import io.tidewater.base.HighestPosition;
 import io.tidewater.postgres.database.ChoiceHistory;
 
 import static java.util.Objects.requireNonNull;
@@ -65,6 +66,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final StoreRepair repair;
     private final StaleSettings staleSettings;
     private final HighestPosition highest;
+    private final Witnesses witnesses;
     private final Lessons lessons = new Lessons();
     private final LongAdder indexLoads = new LongAdder();
     private final LongAdder valueLookups = new LongAdder();
@@ -74,6 +76,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private volatile @Nullable Link creatingSlot;
     private volatile boolean complete;
     private volatile long publishedPosition;
+
+    /** Then the bucket has not been restored since, which takes a restart of every node. */
+    private volatile boolean hasPublished;
+
     private volatile boolean throttled;
     private volatile boolean standingBy;
 
@@ -86,8 +92,15 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         this.catalogs = new CatalogStore(context.environment(), store);
         this.staleSettings = new StaleSettings(context.config());
         this.highest = new HighestPosition(context);
+        this.witnesses = new Witnesses(context, store, highest);
         this.repair =
                 new StoreRepair(context.environment(), store, context.config().id(), catalogs);
+        highest.register(context.metrics());
+    }
+
+    /** For the node to start and close, since they outlast each resume. */
+    Witnesses witnesses() {
+        return witnesses;
     }
 
     @Override
@@ -167,9 +180,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     "%s is not set up for this mirror. If it is the right database, run `tidewater postgres install`."
                             .formatted(database));
         }
+        boolean succeedsLostStore = false;
         if (cursor.isEmpty()) {
             SlotClaim.requireOwnStore(link, context.config(), store);
-            SlotClaim.write(context.config(), store);
+            succeedsLostStore = SlotClaim.write(context.config(), store, server.trace().history() != 0);
         }
         repair.fitLogs();
         Optional<Catalog.Stored> stored = catalogAt(published);
@@ -189,6 +203,12 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.config(),
                 catalog,
                 cursor.stream().allMatch(it -> it.identity().equals(identity)));
+        boolean sameHistory = cursor.filter(it -> it.identity().equals(identity) && hasRunSince(link, Bookmark.of(it)))
+                .isPresent();
+        boolean mayBeRestored = !sameHistory && !hasPublished;
+        if (mayBeRestored) {
+            witnesses.await();
+        }
         long run = context.environment().newId().getLeastSignificantBits();
         Optional<String> recovery = stored.isEmpty()
                 ? Optional.of("the store has lost capture's catalog")
@@ -210,15 +230,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         // The slot never passes the metalog, so it only seems to have moved if the cursor is not the newest.
         requireNewest(cursor);
         recovery.ifPresent(reason -> LOG.warn("Copying every table again: {}", reason));
-        // So it is after a restore of the bucket.
-        boolean isBehind = published
-                .filter(last -> isForgetful(last)
-                        || Slot.findUnused(link)
-                                .filter(slot -> slot.confirmed() > last.restartPoint())
-                                .isPresent())
-                .isPresent();
         long from = createSlot(link);
-        long shift = PositionShift.from(from, link, published, highest.value());
+        long shift = PositionShift.from(from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
+        // Once the slot is gone, nothing proves that the bucket has not been restored.
+        boolean mayHaveForgotten = recovery.isPresent() || succeedsLostStore || highest.value() > 0;
         return new Start(
                 server,
                 identity,
@@ -226,11 +241,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 run,
                 shift,
                 from,
-                repair.pastGrants(isBehind ? Salvage.fromAnotherTime(catalog) : catalog),
+                repair.pastGrants(mayHaveForgotten ? Salvage.fromAnotherTime(catalog) : catalog),
                 published,
                 recovery,
-                cursor.filter(it -> it.identity().equals(identity) && hasRunSince(link, Bookmark.of(it)))
-                        .isPresent());
+                sameHistory);
     }
 
     private void configure(Link link, Catalog.Stored catalog) {
@@ -290,7 +304,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         return slot.get().lost() ? Optional.of(LOG_DROPPED) : Optional.ofNullable(lessons.lostLogs.get(last.history()));
     }
 
-    /** Whether this node has seen a later commit published than the store's last. */
+    /** Whether some node has seen a later commit published than the store's last. */
     private boolean isForgetful(Bookmark last) {
         return highest.value() > last.position();
     }
@@ -332,9 +346,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     /** Never claims to have caught up: the time of each tick's commit says that more exactly. */
     @Override
     public boolean read(ChangeSink sink, Duration patience) {
+        Start start = requireNonNull(resumed).start();
         Follower current = follower;
         if (current == null) {
-            Start start = requireNonNull(resumed).start();
             long nextRowId = start.published().map(Bookmark::nextRowId).orElse(1L);
             current = new Follower(
                     context,
@@ -345,6 +359,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     this::openMirror);
             follower = current;
             current.begin();
+        }
+        if (highest.value() > Math.max(publishedPosition, start.from() + start.positionShift())) {
+            throw new ResumeRequest("another node has seen later positions than the store has");
         }
         if (throttled) {
             context.environment().sleep(patience);
@@ -408,6 +425,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         Optional.ofNullable(resumed).ifPresent(it -> it.disk().published(bookmark.point()));
         Follower current = follower;
         if (current != null) {
+            hasPublished = true;
             current.published(bookmark);
         }
     }

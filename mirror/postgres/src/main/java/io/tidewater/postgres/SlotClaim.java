@@ -1,4 +1,5 @@
 package io.tidewater.postgres;
+import java.util.Arrays;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -14,6 +15,9 @@ import io.tidewater.table.metalog.Metalog;
  * get far, or the wrong one. Only the first has the claim, which is written before the slot.
  */
 public final class SlotClaim {
+    private static final byte FIRST = 1;
+    private static final byte SUCCESSOR = 2;
+
     private SlotClaim() {}
 
     /** Throws if the store holds another mirror, or if starting in it would drop a slot that another store needs. */
@@ -30,8 +34,16 @@ public final class SlotClaim {
         }
     }
 
-    static void write(ClusterConfig config, ObjectStore store) {
-        Retries.createUnique(Environment.SYSTEM, store, key(config), new byte[] {1});
+    /**
+     * Returns whether the store takes the place of a lost one. The first claim says so, since any start leaves a trace.
+     *
+     * @param hasRun whether the database has a trace of this mirror
+     */
+    static boolean write(ClusterConfig config, ObjectStore store, boolean hasRun) {
+        Retries.createUnique(Environment.SYSTEM, store, key(config), new byte[] {hasRun ? SUCCESSOR : FIRST});
+        return Retries.call(Environment.SYSTEM, () -> store.get(key(config)))
+                .filter(claim -> Arrays.equals(claim, new byte[] {SUCCESSOR}))
+                .isPresent();
     }
 
     private static String key(ClusterConfig config) {

@@ -1,4 +1,6 @@
 package io.tidewater.postgres;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,8 +58,9 @@ class FeedTest extends OnEachVersion {
         assertRestartedAfter(before, 1);
     }
 
-    @Test
-    void soDoesThatOfATableWhichARestoredBucketHasForgotten() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"restored", "restored without the slot", "emptied without the slot"})
+    void soDoesThatOfATableWhichTheBucketHasForgotten(String bucket) throws IOException {
         rig.sql("CREATE TABLE older (id int)");
         rig.start();
         rig.settled();
@@ -65,7 +68,7 @@ class FeedTest extends OnEachVersion {
         Map<String, byte[]> backup = rig.backUp();
         rig.startCapture();
         long backedUp = rig.endOfLog();
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE u (id int)");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE u (id int)", "CREATE TABLE v AS SELECT 9 AS id");
         long before = rig.settled().position().value();
         try (Link link = Database.of(rig.config()).connect()) {
             Eventually.until(
@@ -76,17 +79,31 @@ class FeedTest extends OnEachVersion {
         }
         long history = rig.history();
         rig.stopCapture();
-        rig.restore(backup);
-        rig.sql("DELETE FROM t WHERE id = 1; DROP TABLE u");
+        rig.restore(bucket.startsWith("emptied") ? Map.of() : backup);
+        if (bucket.endsWith("without the slot")) {
+            try (Link link = Database.of(rig.config()).connect()) {
+                Slot.drop(link);
+            }
+        }
+        rig.sql("DELETE FROM t WHERE id = 1; DROP TABLE u, v");
 
         rig.startCapture();
 
-        Eventually.until("every table has been copied again", () -> rig.history() != history);
+        Eventually.until("every table has been copied again", () -> rig.report().serving() && rig.history() != history);
         assertRestartedAfter(before, 1);
         rig.sql("CREATE TABLE u (id int)");
         Snapshot mirror = rig.settled();
         assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "u"), before))
                 .containsExactly("truncate");
+
+        // The forgotten name's reader finds a truncation, and the table's own reader need not start anew.
+        rig.sql("INSERT INTO t VALUES (3); ALTER TABLE t RENAME TO v");
+        Snapshot renamed = rig.assertMirrored();
+        assertThat(FeedReplay.operationsAfter(renamed, MirrorRig.table(renamed, "v"), mirror.position().value()))
+                .as("the feed since the rename")
+                .containsExactly("insert");
+        assertThat(FeedReplay.operationsAfter(renamed, MirrorRig.table(renamed, "v"), before))
+                .containsExactly("truncate", "insert", "insert");
     }
 
     @Test

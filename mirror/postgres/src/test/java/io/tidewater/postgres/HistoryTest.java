@@ -1,4 +1,14 @@
 package io.tidewater.postgres;
+import io.tidewater.testkit.TestNodes;
+import io.tidewater.base.Role;
+import io.tidewater.base.NodeSpec;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.Json;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.AdminClient;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -192,16 +202,65 @@ class HistoryTest {
     /** The two backups fit each other, and the database's has the slot. */
     @Test
     void positionsGoOnRisingWhenTheBucketAndTheDatabaseAreBothRestored() throws Exception {
-        assertPositionsRiseAfterRestoringBoth(true);
+        assertPositionsRise(restoreBoth(true));
     }
 
     @Test
-    @KnownBug(value = "Nothing tells capture of the later positions", failsWith = "the first new position")
-    void positionsGoOnRisingWhenCapturesFolderIsLostAsWell() throws Exception {
-        assertPositionsRiseAfterRestoringBoth(false);
+    void theClockSeesToThatIfTheSlotAndEveryFolderAreLost() throws Exception {
+        Snapshot old = restoreBoth(false);
+        rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
+
+        assertPositionsRise(old);
     }
 
-    private void assertPositionsRiseAfterRestoringBoth(boolean keepsFolder) throws Exception {
+    @Test
+    void andIfTheBucketIsLostToo() throws Exception {
+        Snapshot old = restoreBoth(false);
+        rig.sql("SELECT pg_drop_replication_slot('%s')".formatted(mirror));
+        rig.restore(Map.of());
+
+        rig.startCapture();
+
+        Eventually.until("the copy is done", () -> rig.report().serving());
+        assertThat(rig.assertMirrored().position()).isGreaterThan(old.position());
+    }
+
+    @Test
+    void soDoesAQueryNodeThatRemembersThemHoweverLateItStarts(@TempDir Path folder) throws Exception {
+        Snapshot old = restoreBoth(false);
+        long history = rig.history();
+        NodeSpec query = TestNodes.onLoopback(Role.QUERY, 1, folder).getFirst();
+        rig.addNode(query);
+        rig.startCapture();
+        Eventually.until("capture goes on without it", () -> rig.report().serving());
+        byte[] report = Json.text(new NodeReport(
+                        false, false, List.of(), Map.of(Gauges.HIGHEST_POSITION, old.position().value())))
+                .getBytes(UTF_8);
+        HttpServer admin = HttpServer.create(new InetSocketAddress(query.host(), query.adminPort()), 0, "/", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add(AdminClient.CLUSTER_HEADER, rig.config().id().toString());
+                exchange.sendResponseHeaders(200, report.length);
+                exchange.getResponseBody().write(report);
+            }
+        });
+        admin.start();
+        try {
+            Eventually.until("the new copy is published", () -> rig.history() != history);
+        } finally {
+            admin.stop(0);
+        }
+
+        assertThat(rig.assertMirrored().position()).isGreaterThan(old.position());
+    }
+
+    @Test
+    @KnownBug(value = "Nothing tells this from a restart", failsWith = "the first new position")
+    void positionsGoOnRisingWhenEverythingIsTakenBackToOneMoment() throws Exception {
+        assertPositionsRise(restoreBoth(false));
+    }
+
+    /** Leaves capture down, and returns the mirror from before. */
+    private Snapshot restoreBoth(boolean keepsFolder) throws Exception {
         rig.stopCapture();
         Map<String, byte[]> backup = rig.backUp();
         primary.stop();
@@ -212,26 +271,28 @@ class HistoryTest {
         writeSegments(2);
         rig.sql("DELETE FROM t WHERE id > 500");
         Snapshot old = rig.assertMirrored();
-        int id = MirrorRig.table(old, "t").id();
         if (keepsFolder) {
             rig.stopCaptureButKeepItsDisk();
         } else {
             rig.stopCapture();
         }
         rig.restore(backup);
-        Position restored = rig.published().position();
         primary.stop();
         primary.restore();
         primary.start();
         rig.reconnect();
-        rig.startCapture();
+        return old;
+    }
 
-        if (!keepsFolder) {
-            rig.sql("DELETE FROM t WHERE id = 1");
-        }
+    private void assertPositionsRise(Snapshot old) {
+        Position restored = rig.published().position();
+        rig.startCapture();
+        rig.sql("DELETE FROM t WHERE id = 1");
+
         Eventually.until("capture publishes", () -> rig.published().position().isAfter(restored));
         assertThat(rig.published().position()).as("the first new position").isGreaterThan(old.position());
-        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isGreaterThan(id);
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
+                .isGreaterThan(MirrorRig.table(old, "t").id());
     }
 
     @Test

@@ -1,4 +1,6 @@
 package io.tidewater.postgres;
+import java.util.stream.Stream;
+import io.tidewater.base.NodeSpec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +93,10 @@ final class MirrorRig implements AutoCloseable {
 
     void set(String name, String value) {
         config = config.withSettings(Map.of(name, value));
+    }
+
+    void addNode(NodeSpec other) {
+        config = config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(other)).toList());
     }
 
     Connection connect() throws SQLException {

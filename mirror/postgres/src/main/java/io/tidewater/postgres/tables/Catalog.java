@@ -242,7 +242,7 @@ public final class Catalog {
                 return altered;
             }
             // Its feed must begin with a truncation, which would come after the rows that went ahead.
-            if (known != null || isUsedName(now)) {
+            if (known != null || isUsedName(now) || formerNames.mayInclude(now)) {
                 return Optional.empty();
             }
             int id = reservedIds.computeIfAbsent(now, _ -> nextId++);
@@ -250,10 +250,13 @@ public final class Catalog {
         });
     }
 
-    /** Whether a mirrored table has or has had this one's name, so that somebody may be reading a feed by it. */
+    /**
+     * Whether a mirrored table has or has had this one's name, so that somebody may be reading a feed by it. A name that a
+     * restore has forgotten does not count: every table's feed begins with a truncation that its reader has yet to reach.
+     */
     public boolean isUsedName(SourceTable table) {
         return copiesAll
-                || formerNames.mayInclude(table)
+                || formerNames.remembers(table)
                 || byOid.values().stream().anyMatch(it -> it.source().hasNameOf(table));
     }
 

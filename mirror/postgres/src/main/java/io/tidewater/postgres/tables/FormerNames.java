@@ -11,7 +11,7 @@ final class FormerNames {
     /** Past so many, every name counts as one. */
     private static final int MAX_NAMES = 10_000;
 
-    /** Stands for names that have been forgotten, so that every name counts as one. No table's lacks a schema. */
+    /** Stands for names that have been forgotten, so that each new feed begins with a truncation. No table's lacks a schema. */
     static final String FORGOTTEN = "*";
 
     private final Set<String> names;
@@ -31,6 +31,10 @@ final class FormerNames {
     }
 
     boolean mayInclude(SourceTable table) {
-        return names.size() >= MAX_NAMES || names.contains(FORGOTTEN) || names.contains(table.toString());
+        return names.contains(FORGOTTEN) || remembers(table);
+    }
+
+    boolean remembers(SourceTable table) {
+        return names.size() >= MAX_NAMES || names.contains(table.toString());
     }
 }

@@ -1,9 +1,8 @@
-package io.tidewater.postgres;
+package io.tidewater.base;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tidewater.base.NodeContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,9 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The highest position that this node has seen published. It is kept in the node's folder, so it outlasts a restore of
- * both the bucket and the database. It is noted afterwards and not synced, so it may be a little low, and never high.
+ * both the bucket and PostgreSQL. It is noted afterwards and not synced, so it may be a little low, and never high.
  */
-final class HighestPosition {
+public final class HighestPosition {
     private static final Logger LOG = LoggerFactory.getLogger(HighestPosition.class);
 
     /** The position and its complement, since a damaged number could be any. */
@@ -26,7 +25,7 @@ final class HighestPosition {
     private long value;
     private boolean hasWarned;
 
-    HighestPosition(NodeContext context) {
+    public HighestPosition(NodeContext context) {
         file = context.self()
                 .dataDir()
                 .resolve("highest-position-" + context.config().id());
@@ -44,11 +43,21 @@ final class HighestPosition {
         }
     }
 
-    synchronized long value() {
+    /** Reports it, for capture to ask. */
+    public void register(Metrics metrics) {
+        metrics.watch(Gauges.HIGHEST_POSITION, this::value);
+    }
+
+    /** A gauge is rounded, so this is a little lower. */
+    public static long fromGauge(Number gauge) {
+        return (long) Math.nextDown(gauge.doubleValue());
+    }
+
+    public synchronized long value() {
         return value;
     }
 
-    synchronized void note(long published) {
+    public synchronized void note(long published) {
         if (published > value) {
             value = published;
             try {
