@@ -54,6 +54,12 @@ public final class Capture {
     private volatile @Nullable Running running;
     private volatile Optional<String> problem = Optional.empty();
 
+    /** Whether a pipeline has failed since the last new entry. */
+    private boolean hasFaulted;
+
+    /** Whether taking over shows that the problem is over. The next entry may be hours away, as during a new copy. */
+    private boolean endsWithTakeOver;
+
     /** @param appliedRows asks the store for the {@link MetalogEntry#totalRows} of the newest applied batch */
     public Capture(
             Environment environment,
@@ -82,6 +88,7 @@ public final class Capture {
                 // A fault in the data comes back after each restart, so only a new entry shows that it is over.
                 if (current.pipeline().hasPublished()) {
                     problem = Optional.empty();
+                    hasFaulted = false;
                 }
             }
         } catch (CancellationException e) {
@@ -139,6 +146,9 @@ public final class Capture {
                     fence.through().value(),
                     writer.get().epoch().value());
             fence.cursor().ifPresent(source::published);
+            if (endsWithTakeOver) {
+                problem = Optional.empty();
+            }
             running = new Running(
                     new Pipeline(environment, store, source, options, writer.get(), fence),
                     new PendingRows(environment, source, appliedRows));
@@ -146,6 +156,8 @@ public final class Capture {
     }
 
     private void failed(Throwable cause) {
+        boolean recurs = running != null && hasFaulted;
+        hasFaulted |= running != null;
         stop();
         Throwables.throwIfInstanceOf(
                 cause, Error.class); // From a task. It ends the process, as it would on this thread.
@@ -160,6 +172,7 @@ public final class Capture {
         if (!expected && !problem.equals(Optional.of(reason))) {
             LOG.error("Capture failed", cause);
         }
+        endsWithTakeOver = expected && !recurs;
         waitFor(reason);
     }
 

@@ -1,4 +1,6 @@
 package io.tidewater.capture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tidewater.base.UserError;
 
 import static io.tidewater.capture.PublishedLog.MIRROR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -196,6 +198,32 @@ class CaptureTest {
 
         assertThat(store.keys()).isEqualTo(before);
         assertThat(stranger.report().problems()).singleElement().asString().contains("another database");
+    }
+
+    @Test
+    void aStopIsNoLongerReportedOnceCaptureGoesOnThoughItHasNothingToPublish() {
+        createTable(source);
+        run(capture, Duration.ofSeconds(1));
+        var isAway = new AtomicBoolean(true);
+        source.append(2, _ -> {
+            if (isAway.get()) {
+                throw new UserError("The database is away.");
+            }
+        });
+        run(capture, Duration.ofMillis(200));
+        assertThat(capture.report().problems()).containsExactly("Capture has stopped: The database is away.");
+
+        capture.step();
+        assertThat(capture.report().serving()).isTrue();
+        assertThat(capture.report().problems()).isEmpty();
+
+        run(capture, Duration.ofMillis(200));
+        capture.step();
+        assertThat(capture.report().serving()).isTrue();
+        assertThat(capture.report().problems()).as("a fault that has come back").hasSize(1);
+        isAway.set(false);
+        run(capture, Duration.ofSeconds(3));
+        assertThat(capture.report().problems()).isEmpty();
     }
 
     @Test
