@@ -1,4 +1,5 @@
 package io.tidewater.catalog;
+import io.tidewater.table.state.MirrorState;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -50,9 +51,10 @@ final class Readers {
                 .findFirst();
     }
 
-    /** Whether it is not yet known which tables the reader's grant of all leaves out. */
-    boolean mustWait(Reader reader, Attributes database) {
-        return reader.grants().dependsOnRestrictions() && awaitsDescription.test(database);
+    /** Whether it is not yet known which tables there are, or which the reader's grant of all leaves out. */
+    boolean mustWait(Reader reader, MirrorState state) {
+        return (state.tables().isEmpty() || reader.grants().dependsOnRestrictions())
+                && awaitsDescription.test(state.database());
     }
 
     String ticket(Reader reader, String subject) {

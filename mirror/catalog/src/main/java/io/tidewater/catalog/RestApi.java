@@ -111,11 +111,11 @@ final class RestApi {
                         ? versions.newest()
                         : moving.connection().load(namespace, name, isEngine(exchange));
         };
-        if (readers.mustWait(reader, state.database())) {
+        if (readers.mustWait(reader, state)) {
             throw new Refusal(
                     HttpURLConnection.HTTP_BAD_REQUEST,
                     "SourceIsNotDescribed",
-                    "A grant of all tables cannot be used yet: %s. %s Try again then."
+                    "It is not yet known which tables this user may read: %s. %s Try again then."
                             .formatted(Description.LACKING, Description.REMEDY));
         }
         if (!name.isEmpty()) {

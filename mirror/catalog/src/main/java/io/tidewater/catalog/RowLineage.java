@@ -5,7 +5,6 @@ import io.tidewater.base.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.List;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
@@ -17,17 +16,16 @@ import org.apache.iceberg.TableMetadataParser;
 
 /**
  * Takes out the row ids that Iceberg's writers assign, since the mirror stores none and they would mean other rows at
- * each position. The snapshot is then like one from before an upgrade to format 3, whose lineage readers show as null.
+ * each position. The snapshot then assigns none, and its manifests are like those from before an upgrade to format 3,
+ * whose lineage readers show as null.
  */
 final class RowLineage {
-    private static final String FIRST_ROW_ID = "first-row-id";
-
     private RowLineage() {}
 
     static TableMetadata removedFrom(TableMetadata table) throws IOException {
         var json = (ObjectNode) Json.MAPPER.readTree(TableMetadataParser.toJson(table));
         json.put("next-row-id", 0);
-        json.get("snapshots").forEach(snapshot -> ((ObjectNode) snapshot).remove(List.of(FIRST_ROW_ID, "added-rows")));
+        json.get("snapshots").forEach(snapshot -> ((ObjectNode) snapshot).put("added-rows", 0));
         return TableMetadataParser.fromJson(json.toString());
     }
 
@@ -37,7 +35,7 @@ final class RowLineage {
                         new DataFileStream<>(new ByteArrayInputStream(list), new GenericDatumReader<GenericRecord>());
                 var writer = new DataFileWriter<>(new GenericDatumWriter<GenericRecord>())) {
             for (String key : manifests.getMetaKeys()) {
-                if (!DataFileWriter.isReservedMeta(key) && !key.equals(FIRST_ROW_ID)) {
+                if (!DataFileWriter.isReservedMeta(key)) {
                     writer.setMeta(key, manifests.getMeta(key));
                 }
             }

@@ -1,4 +1,7 @@
 package io.tidewater.catalog;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,8 +92,20 @@ class ServedTablesTest {
             assertThat(table.metadata().currentSnapshot().dataManifests(io))
                     .singleElement()
                     .satisfies(manifest -> assertThat(manifest.firstRowId()).isNull());
-            assertThat(catalog.load("t").metadata().at("/snapshots/0").has("first-row-id"))
-                    .isFalse();
+            JsonNode metadata = catalog.load("t").metadata();
+            assertThat(List.of("/snapshots/0/first-row-id", "/snapshots/0/added-rows", "/next-row-id"))
+                    .as("what format 3 requires")
+                    .allSatisfy(field -> assertThat(metadata.at(field)).hasToString("0"));
+        }
+    }
+
+    @Test
+    void noTableIsCalledAbsentWhileARestoredMirrorKnowsNone() throws Exception {
+        try (TestCatalog catalog = serving(file(), Map.of("source.url", "postgresql://localhost/unused"))) {
+            assertThat(names(catalog.load("t"))).isNotEmpty();
+            catalog.forgetTables();
+
+            assertThatThrownBy(() -> catalog.load("t")).hasMessageContaining("SourceIsNotDescribed");
         }
     }
 
@@ -110,12 +125,17 @@ class ServedTablesTest {
     }
 
     private TestCatalog serving(EncodedFile file) throws IOException {
+        return serving(file, Map.of());
+    }
+
+    private TestCatalog serving(EncodedFile file, Map<String, String> settings) throws IOException {
         return new TestCatalog(
                 folder,
                 clock,
                 new Visits(Visits.Patience.DEFAULT, new Allowance(1 << 20, _ -> {})),
                 TABLE,
-                List.of(file));
+                List.of(file),
+                settings);
     }
 
     private static List<String> names(TestCatalog.Loaded table) {

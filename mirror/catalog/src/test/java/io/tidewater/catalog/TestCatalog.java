@@ -77,7 +77,12 @@ final class TestCatalog implements AutoCloseable {
 
     TestCatalog(Path folder, Environment environment, Visits visits, TableSchema table, List<EncodedFile> files)
             throws IOException {
-        ClusterConfig config = ClusterConfig.generate(TestNodes.onLoopback(Role.QUERY, 1, folder), Map.of());
+        this(folder, environment, visits, table, files, Map.of());
+    }
+
+    TestCatalog(Path folder, Environment environment, Visits visits, TableSchema table, List<EncodedFile> files, Map<String, String> settings)
+            throws IOException {
+        ClusterConfig config = ClusterConfig.generate(TestNodes.onLoopback(Role.QUERY, 1, folder), settings);
         context = new NodeContext(config, config.nodes().getFirst(), false, environment);
         var one = new Position(1);
         var span = new Span(
@@ -116,6 +121,18 @@ final class TestCatalog implements AutoCloseable {
 
     MirrorState state() {
         return state;
+    }
+
+    /** As a foundation leaves it when neither a checkpoint nor capture's catalog was restored. */
+    void forgetTables() {
+        var two = new Position(2);
+        var span = new Span(
+                new LogSlot(2),
+                new Progress(new LogSlot(2), EPOCH, new Watermark(two, 0, 0), 0),
+                state.tables().keySet().stream().<SchemaChange>map(id -> new SchemaChange.Drop(two, id)).toList(),
+                List.of());
+        commit(0, List.of(new Change.Compacted(span)));
+        commit(0, List.of(new Change.Applied(2)));
     }
 
     void commit(long clockMillis, List<Change> changes) {
