@@ -10,4 +10,6 @@
 
 **Test.** `HistoryTest.aRestoreToBeforeWhatThePatternsNameIsFollowedAndKeepsThem`.
 
+**A first fix that fell short** left `postgres install` refusing such a pattern of `source.tables`. It now asks the store before it refuses, which `PostgresIT` checks.
+
 **Cost.** If a pattern is mistyped in the file while capture is down, `up` fails with capture's refusal after its usual wait, and not at once.

@@ -75,7 +75,10 @@ class PostgresIT {
 
                 assertARunningCaptureTakesUpAnExclusion(cluster, source, live);
 
+                assertThat(cluster.run("status", "--json").out()).containsPattern("(?s)(\"highest_position\"\\s*:\\s*[1-9].*){3}");
+
                 assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
+                assertInstallKeepsAPatternThatARestoreLacks(cluster, source);
                 assertSlipsAreRefused(cluster, minio, source);
                 cluster.run("postgres uninstall").succeeded();
                 assertThat(TestCluster.rows(source, "SELECT slot_name FROM pg_replication_slots"))
@@ -148,13 +151,23 @@ class PostgresIT {
 
     private static void assertARunningCaptureTakesUpAnExclusion(TestCluster cluster, Connection source, Connection live)
             throws SQLException {
-        cluster.run("up", "--set", "source.exclude_columns=pgbench_branches.filler")
+        TestCluster.update(source, "CREATE TABLE later (id int)");
+        cluster.run("up", "--set", "source.exclude_columns=pgbench_branches.filler", "--set", "source.tables=*,later")
                 .succeeded();
         TestCluster.update(source, "UPDATE pgbench_branches SET bbalance = 4711, filler = 'hidden'");
         String position =
                 TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
         TestCluster.update(live, "SET tidewater.min_position = " + position);
         assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_branches")).containsExactly("1|4711");
+    }
+
+    private static void assertInstallKeepsAPatternThatARestoreLacks(TestCluster cluster, Connection source)
+            throws SQLException {
+        String mirror = TestCluster.rows(source, "SELECT quote_ident(pubname) FROM pg_publication").getFirst();
+        TestCluster.update(source, """
+                DROP TABLE later;
+                DO $$ BEGIN PERFORM %1$s.keep('settings', %1$s.settings() || '{"include_tables": "^(.*)$"}'); END $$""".formatted(mirror));
+        cluster.run("postgres install").succeeded();
     }
 
     private static void changeBehindTheMirrorsBack(Connection source) throws SQLException {

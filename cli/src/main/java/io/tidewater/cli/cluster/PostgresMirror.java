@@ -1,4 +1,7 @@
 package io.tidewater.cli.cluster;
+import io.tidewater.postgres.PostgresCaptureNode;
+import io.tidewater.objects.StoreException;
+import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.postgres.database.ChoiceHistory;
 
 import com.google.common.collect.Streams;
@@ -69,8 +72,22 @@ public final class PostgresMirror {
 
     static void install(ClusterConfig config) {
         try (Link link = Primaries.sole(config).connect()) {
-            IncludedTables.requireMatches(link, config, Attributes.NONE);
+            requireIncludedTables(link, config);
             Installation.install(link, config);
+        }
+    }
+
+    /** A restored database may lack what a pattern names, and then only the mirror tells that from a slip. */
+    private static void requireIncludedTables(Link link, ClusterConfig config) {
+        try {
+            IncludedTables.requireMatches(link, config, Attributes.NONE);
+        } catch (UserError refusal) {
+            try (S3ObjectStore store = S3ObjectStore.open(config)) {
+                IncludedTables.requireMatches(link, config, PostgresCaptureNode.recordedChoice(config, store));
+            } catch (StoreException e) {
+                throw new UserError(
+                        refusal.getMessage() + " The store, which knows whether it was set before, does not answer.", e);
+            }
         }
     }
 

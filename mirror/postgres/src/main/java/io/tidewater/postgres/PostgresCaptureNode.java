@@ -1,4 +1,7 @@
 package io.tidewater.postgres;
+import io.tidewater.postgres.database.RecordedChoice;
+import io.tidewater.base.Environment;
+import io.tidewater.table.schema.Attributes;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Gauges;
@@ -103,6 +106,14 @@ public final class PostgresCaptureNode implements Node {
                 + Bookmark.newestCursor(config, store)
                         .map(cursor -> Bookmark.of(cursor).positionShift())
                         .orElse(0L);
+    }
+
+    /** The choice of tables and columns under which the mirror last published, as far as the store tells. */
+    public static Attributes recordedChoice(ClusterConfig config, ObjectStore store) {
+        return Bookmark.newestCursor(config, store)
+                .flatMap(cursor -> new CatalogStore(Environment.SYSTEM, store).load(Bookmark.of(cursor).catalog()))
+                .flatMap(catalog -> RecordedChoice.of(catalog).settings())
+                .orElse(Attributes.NONE);
     }
 
     @Override
