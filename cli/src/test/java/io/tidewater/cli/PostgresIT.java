@@ -75,7 +75,8 @@ class PostgresIT {
 
                 assertARunningCaptureTakesUpAnExclusion(cluster, source, live);
 
-                assertThat(cluster.run("status", "--json").out()).containsPattern("(?s)(\"highest_position\"\\s*:\\s*[1-9].*){3}");
+                assertThat(cluster.run("status", "--json").out())
+                        .containsPattern("(?s)(\"highest_position\"\\s*:\\s*[1-9].*){3}");
 
                 assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
                 assertInstallKeepsAPatternThatARestoreLacks(cluster, source);
@@ -163,7 +164,8 @@ class PostgresIT {
 
     private static void assertInstallKeepsAPatternThatARestoreLacks(TestCluster cluster, Connection source)
             throws SQLException {
-        String mirror = TestCluster.rows(source, "SELECT quote_ident(pubname) FROM pg_publication").getFirst();
+        String mirror = TestCluster.rows(source, "SELECT quote_ident(pubname) FROM pg_publication")
+                .getFirst();
         TestCluster.update(source, """
                 DROP TABLE later;
                 DO $$ BEGIN PERFORM %1$s.keep('settings', %1$s.settings() || '{"include_tables": "^(.*)$"}'); END $$""".formatted(mirror));

@@ -1,5 +1,4 @@
 package io.tidewater.cli.cluster;
-import io.tidewater.postgres.database.ChoiceHistory;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
@@ -8,6 +7,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.ChoiceHistory;
 import io.tidewater.store.StoreAdmin;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,8 +1,4 @@
 package io.tidewater.cli.cluster;
-import io.tidewater.postgres.PostgresCaptureNode;
-import io.tidewater.objects.StoreException;
-import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.postgres.database.ChoiceHistory;
 
 import com.google.common.collect.Streams;
 import io.tidewater.base.AdminClient;
@@ -13,8 +9,12 @@ import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.postgres.Primaries;
 import io.tidewater.postgres.SlotClaim;
+import io.tidewater.postgres.database.ChoiceHistory;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Dependents;
 import io.tidewater.postgres.database.Exclusions;
@@ -86,7 +86,8 @@ public final class PostgresMirror {
                 IncludedTables.requireMatches(link, config, PostgresCaptureNode.recordedChoice(config, store));
             } catch (StoreException e) {
                 throw new UserError(
-                        refusal.getMessage() + " The store, which knows whether it was set before, does not answer.", e);
+                        refusal.getMessage() + " The store, which knows whether it was set before, does not answer.",
+                        e);
             }
         }
     }

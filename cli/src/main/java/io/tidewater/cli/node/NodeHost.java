@@ -1,22 +1,22 @@
 package io.tidewater.cli.node;
-import io.tidewater.base.Settings;
-import io.tidewater.base.Role;
-import io.tidewater.base.HighestPosition;
-import java.util.Set;
-import java.util.Optional;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
+import io.tidewater.base.HighestPosition;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Processes;
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
 import io.tidewater.objects.S3ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import org.jspecify.annotations.Nullable;

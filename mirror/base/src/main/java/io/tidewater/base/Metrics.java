@@ -1,5 +1,4 @@
 package io.tidewater.base;
-import java.util.OptionalDouble;
 
 import com.google.common.math.DoubleMath;
 import io.micrometer.core.instrument.Clock;
@@ -15,6 +14,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;

@@ -1,6 +1,4 @@
 package io.tidewater.capture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tidewater.base.UserError;
 
 import static io.tidewater.capture.PublishedLog.MIRROR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Position;
+import io.tidewater.base.UserError;
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

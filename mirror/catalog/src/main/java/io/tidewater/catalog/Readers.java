@@ -1,5 +1,4 @@
 package io.tidewater.catalog;
-import io.tidewater.table.state.MirrorState;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +13,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.User;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.state.MirrorState;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,11 +1,10 @@
 package io.tidewater.catalog;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.base.Settings;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.DataFile;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.parquet.format.FileMetaData;

@@ -80,7 +80,13 @@ final class TestCatalog implements AutoCloseable {
         this(folder, environment, visits, table, files, Map.of());
     }
 
-    TestCatalog(Path folder, Environment environment, Visits visits, TableSchema table, List<EncodedFile> files, Map<String, String> settings)
+    TestCatalog(
+            Path folder,
+            Environment environment,
+            Visits visits,
+            TableSchema table,
+            List<EncodedFile> files,
+            Map<String, String> settings)
             throws IOException {
         ClusterConfig config = ClusterConfig.generate(TestNodes.onLoopback(Role.QUERY, 1, folder), settings);
         context = new NodeContext(config, config.nodes().getFirst(), false, environment);
@@ -129,7 +135,9 @@ final class TestCatalog implements AutoCloseable {
         var span = new Span(
                 new LogSlot(2),
                 new Progress(new LogSlot(2), EPOCH, new Watermark(two, 0, 0), 0),
-                state.tables().keySet().stream().<SchemaChange>map(id -> new SchemaChange.Drop(two, id)).toList(),
+                state.tables().keySet().stream()
+                        .<SchemaChange>map(id -> new SchemaChange.Drop(two, id))
+                        .toList(),
                 List.of());
         commit(0, List.of(new Change.Compacted(span)));
         commit(0, List.of(new Change.Applied(2)));

@@ -1,10 +1,10 @@
 package io.tidewater.postgres;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import io.tidewater.base.HighestPosition;
 
+import io.tidewater.base.HighestPosition;
 import io.tidewater.postgres.database.Link;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What is added to a place in the log to make a position. It never falls, since readers hold positions that a restored

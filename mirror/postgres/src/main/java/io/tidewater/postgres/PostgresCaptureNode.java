@@ -1,9 +1,7 @@
 package io.tidewater.postgres;
-import io.tidewater.postgres.database.RecordedChoice;
-import io.tidewater.base.Environment;
-import io.tidewater.table.schema.Attributes;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
@@ -16,6 +14,8 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.LogBound;
 import io.tidewater.postgres.database.OtherMirror;
+import io.tidewater.postgres.database.RecordedChoice;
+import io.tidewater.table.schema.Attributes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -111,7 +111,8 @@ public final class PostgresCaptureNode implements Node {
     /** The choice of tables and columns under which the mirror last published, as far as the store tells. */
     public static Attributes recordedChoice(ClusterConfig config, ObjectStore store) {
         return Bookmark.newestCursor(config, store)
-                .flatMap(cursor -> new CatalogStore(Environment.SYSTEM, store).load(Bookmark.of(cursor).catalog()))
+                .flatMap(cursor -> new CatalogStore(Environment.SYSTEM, store)
+                        .load(Bookmark.of(cursor).catalog()))
                 .flatMap(catalog -> RecordedChoice.of(catalog).settings())
                 .orElse(Attributes.NONE);
     }

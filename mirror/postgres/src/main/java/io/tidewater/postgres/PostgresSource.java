@@ -1,10 +1,9 @@
 package io.tidewater.postgres;
-import io.tidewater.base.HighestPosition;
-import io.tidewater.postgres.database.ChoiceHistory;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.base.HighestPosition;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
 import io.tidewater.base.Settings;
@@ -12,6 +11,7 @@ import io.tidewater.base.UserError;
 import io.tidewater.capture.ChangeSink;
 import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
+import io.tidewater.postgres.database.ChoiceHistory;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Exclusions;
@@ -183,7 +183,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         boolean succeedsLostStore = false;
         if (cursor.isEmpty()) {
             SlotClaim.requireOwnStore(link, context.config(), store);
-            succeedsLostStore = SlotClaim.write(context.config(), store, server.trace().history() != 0);
+            succeedsLostStore =
+                    SlotClaim.write(context.config(), store, server.trace().history() != 0);
         }
         repair.fitLogs();
         Optional<Catalog.Stored> stored = catalogAt(published);
@@ -231,7 +232,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         requireNewest(cursor);
         recovery.ifPresent(reason -> LOG.warn("Copying every table again: {}", reason));
         long from = createSlot(link);
-        long shift = PositionShift.from(from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
+        long shift = PositionShift.from(
+                from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
         // Once the slot is gone, nothing proves that the bucket has not been restored.
         boolean mayHaveForgotten = recovery.isPresent() || succeedsLostStore || highest.value() > 0;
         return new Start(

@@ -1,5 +1,4 @@
 package io.tidewater.postgres;
-import java.util.function.Consumer;
 
 import static java.util.stream.Collectors.joining;
 
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 

@@ -1,5 +1,4 @@
 package io.tidewater.postgres;
-import java.util.Arrays;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -9,6 +8,7 @@ import io.tidewater.objects.Retries;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.table.metalog.Metalog;
+import java.util.Arrays;
 
 /**
  * Ties the slot to the store for which it was made. A store without a metalog is that of a first start which did not

@@ -8,9 +8,11 @@ import io.tidewater.objects.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
-/** Tells from capture's own requests whether this node has lost the store. A slow request that succeeds is no sign of that. */
+/** Tells from capture's own requests whether this node has lost the store. A slow request is no sign of that while others succeed. */
 final class WatchedStore implements ObjectStore {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -30,6 +32,9 @@ final class WatchedStore implements ObjectStore {
             }
             lastNanos = environment.nanoTime();
             any = failed;
+            if (!failed) {
+                answeredNanos = lastNanos;
+            }
         }
 
         synchronized boolean haveLasted() {
@@ -43,27 +48,41 @@ final class WatchedStore implements ObjectStore {
     private final Failures reads;
     private final Failures writes;
 
+    /** When each write that is under way was sent. */
+    private final Queue<Long> openWrites = new ConcurrentLinkedQueue<>();
+
+    private volatile long answeredNanos;
+
     WatchedStore(ObjectStore store, Environment environment) {
         this.environment = environment;
         this.store = store;
         reads = new Failures();
         writes = new Failures();
+        answeredNanos = environment.nanoTime();
     }
 
     boolean isLost() {
-        return reads.haveLasted() || writes.haveLasted();
+        return reads.haveLasted() || writes.haveLasted() || isSilent();
+    }
+
+    /** A time-out would come later. Capture reads every few seconds, so a long upload alone is no silence. */
+    private boolean isSilent() {
+        long since = environment.nanoTime() - PATIENCE.toNanos();
+        return answeredNanos - since < 0 && openWrites.stream().anyMatch(sent -> sent - since < 0);
     }
 
     @Override
     public CreateResult create(String key, byte[] bytes) {
         long sentNanos = environment.nanoTime();
         boolean failed = true;
+        openWrites.add(sentNanos);
         try {
             CreateResult result = store.create(key, bytes);
             failed = result instanceof CreateResult.Unknown;
             return result;
         } finally {
             writes.note(failed, sentNanos);
+            openWrites.remove(sentNanos);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.tidewater.postgres;
-import com.google.common.collect.Maps;
-import java.util.ArrayList;
 
+import com.google.common.collect.Maps;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus.NodeStatus;
@@ -13,6 +12,7 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +87,10 @@ final class Witnesses implements AutoCloseable {
         try {
             // Read after the answer, so the store is behind it only if it has gone back.
             if (seen > highest.value()
-                    && seen > Bookmark.newestCursor(config, store).map(it -> it.position().value()).orElse(0L)) {
+                    && seen
+                            > Bookmark.newestCursor(config, store)
+                                    .map(it -> it.position().value())
+                                    .orElse(0L)) {
                 highest.note(seen);
             }
             return true;

@@ -1,6 +1,4 @@
 package io.tidewater.postgres;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the change feed holds, and claims to hold. */
 class FeedTest extends OnEachVersion {
@@ -68,7 +68,9 @@ class FeedTest extends OnEachVersion {
         Map<String, byte[]> backup = rig.backUp();
         rig.startCapture();
         long backedUp = rig.endOfLog();
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE u (id int)", "CREATE TABLE v AS SELECT 9 AS id");
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE u (id int)",
+                "CREATE TABLE v AS SELECT 9 AS id");
         long before = rig.settled().position().value();
         try (Link link = Database.of(rig.config()).connect()) {
             Eventually.until(
@@ -99,7 +101,10 @@ class FeedTest extends OnEachVersion {
         // The forgotten name's reader finds a truncation, and the table's own reader need not start anew.
         rig.sql("INSERT INTO t VALUES (3); ALTER TABLE t RENAME TO v");
         Snapshot renamed = rig.assertMirrored();
-        assertThat(FeedReplay.operationsAfter(renamed, MirrorRig.table(renamed, "v"), mirror.position().value()))
+        assertThat(FeedReplay.operationsAfter(
+                        renamed,
+                        MirrorRig.table(renamed, "v"),
+                        mirror.position().value()))
                 .as("the feed since the rename")
                 .containsExactly("insert");
         assertThat(FeedReplay.operationsAfter(renamed, MirrorRig.table(renamed, "v"), before))

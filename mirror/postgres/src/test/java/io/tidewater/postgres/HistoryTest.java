@@ -1,20 +1,18 @@
 package io.tidewater.postgres;
-import io.tidewater.testkit.TestNodes;
-import io.tidewater.base.Role;
-import io.tidewater.base.NodeSpec;
-import io.tidewater.base.NodeReport;
-import io.tidewater.base.Json;
-import io.tidewater.base.Gauges;
-import io.tidewater.base.AdminClient;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.AdminClient;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Json;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
+import io.tidewater.base.Role;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
@@ -23,9 +21,11 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.KnownBug;
+import io.tidewater.testkit.TestNodes;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -234,15 +234,22 @@ class HistoryTest {
         rig.startCapture();
         Eventually.until("capture goes on without it", () -> rig.report().serving());
         byte[] report = Json.text(new NodeReport(
-                        false, false, List.of(), Map.of(Gauges.HIGHEST_POSITION, old.position().value())))
+                        false,
+                        false,
+                        List.of(),
+                        Map.of(Gauges.HIGHEST_POSITION, old.position().value())))
                 .getBytes(UTF_8);
-        HttpServer admin = HttpServer.create(new InetSocketAddress(query.host(), query.adminPort()), 0, "/", exchange -> {
-            try (exchange) {
-                exchange.getResponseHeaders().add(AdminClient.CLUSTER_HEADER, rig.config().id().toString());
-                exchange.sendResponseHeaders(200, report.length);
-                exchange.getResponseBody().write(report);
-            }
-        });
+        HttpServer admin =
+                HttpServer.create(new InetSocketAddress(query.host(), query.adminPort()), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.getResponseHeaders()
+                                .add(
+                                        AdminClient.CLUSTER_HEADER,
+                                        rig.config().id().toString());
+                        exchange.sendResponseHeaders(200, report.length);
+                        exchange.getResponseBody().write(report);
+                    }
+                });
         admin.start();
         try {
             Eventually.until("the new copy is published", () -> rig.history() != history);

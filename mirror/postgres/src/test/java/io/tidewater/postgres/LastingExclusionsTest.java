@@ -305,7 +305,9 @@ class LastingExclusionsTest extends OnEachVersion {
 
     private void assertRefusesOldFile() throws IOException {
         rig.startCapture();
-        Eventually.until("it has tried", () -> rig.report().leader() || rig.problems().toString().contains("has stopped"));
+        Eventually.until(
+                "it has tried",
+                () -> rig.report().leader() || rig.problems().toString().contains("has stopped"));
         assertThat(rig.problems().toString())
                 .contains("source.exclude_columns lacks 'users.ssn'", "set source.revision to 2");
         rig.stopCapture();

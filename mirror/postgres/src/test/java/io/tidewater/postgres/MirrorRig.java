@@ -1,6 +1,4 @@
 package io.tidewater.postgres;
-import java.util.stream.Stream;
-import io.tidewater.base.NodeSpec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
 import io.tidewater.base.Role;
 import io.tidewater.objects.ObjectInfo;
@@ -59,6 +58,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A fresh database, mirrored by a real capture node into a store in memory. */
 final class MirrorRig implements AutoCloseable {
@@ -96,7 +96,8 @@ final class MirrorRig implements AutoCloseable {
     }
 
     void addNode(NodeSpec other) {
-        config = config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(other)).toList());
+        config = config.withNodes(
+                Stream.concat(config.nodes().stream(), Stream.of(other)).toList());
     }
 
     Connection connect() throws SQLException {

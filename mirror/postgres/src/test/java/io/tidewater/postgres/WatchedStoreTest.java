@@ -9,6 +9,8 @@ import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WatchedStoreTest {
@@ -38,6 +40,29 @@ class WatchedStoreTest {
             assertThat(store.get("other")).isEmpty();
         });
 
+        assertThat(store.isLost()).isFalse();
+    }
+
+    @Test
+    void aWriteCountsBeforeItTimesOutUnlessSomethingElseIsAnswered() {
+        List<Boolean> lost = new ArrayList<>();
+        faulty.follow((_, key) -> {
+            if (key.equals("slow")) {
+                for (int seconds : List.of(9, 2)) {
+                    environment.sleep(Duration.ofSeconds(seconds));
+                    lost.add(store.isLost());
+                }
+                assertThat(store.get("other")).isEmpty();
+                lost.add(store.isLost());
+            }
+            return Fault.NONE;
+        });
+        environment.sleep(Duration.ofSeconds(15));
+
+        var _ = store.create("slow", new byte[1]);
+
+        assertThat(lost).containsExactly(false, true, false);
+        environment.sleep(Duration.ofSeconds(15));
         assertThat(store.isLost()).isFalse();
     }
 

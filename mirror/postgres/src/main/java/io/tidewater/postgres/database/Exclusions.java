@@ -37,7 +37,8 @@ public final class Exclusions {
                         Settings.SOURCE_ALLOW_COLUMNS,
                         Settings.SOURCE_REVISION)
                 .filter(setting -> !config.get(setting).toString().equals(setting.defaultText()))
-                .collect(Collectors.toMap(Setting::name, setting -> config.get(setting).toString())));
+                .collect(Collectors.toMap(
+                        Setting::name, setting -> config.get(setting).toString())));
     }
 
     /** Whether a {@link #choice} sets this very pattern. */

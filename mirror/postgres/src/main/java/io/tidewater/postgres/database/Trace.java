@@ -1,4 +1,5 @@
 package io.tidewater.postgres.database;
+
 import io.tidewater.base.Environment;
 
 /**
@@ -18,11 +19,14 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
         if (!Installation.has(link, "history")) {
             return NONE;
         }
-        return link.one("""
+        return link.one(
+                """
                 SELECT (h ->> 'history')::bigint, (h ->> 'position')::bigint,
                   (h ->> 'server_start')::timestamptz = pg_postmaster_start_time(), coalesce(h ->> 'succeeds', ''),
                   coalesce(h ->> 'rivals', '')
-                FROM @mirror@.history() h""", row -> new Trace(row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4), row.getString(5)));
+                FROM @mirror@.history() h""",
+                row -> new Trace(
+                        row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4), row.getString(5)));
     }
 
     /** When the server on which it was left had started, which tells that run from any other. Empty if there is none. */
@@ -56,7 +60,8 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
     }
 
     public static boolean hasProbe(Link link, String probe) {
-        return link.one("SELECT coalesce(@mirror@.history() ->> 'probe', '')", row -> row.getString(1)).equals(probe);
+        return link.one("SELECT coalesce(@mirror@.history() ->> 'probe', '')", row -> row.getString(1))
+                .equals(probe);
     }
 
     private static void add(Link link, String name, String value) {

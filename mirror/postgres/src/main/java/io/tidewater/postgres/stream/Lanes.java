@@ -1,10 +1,10 @@
 package io.tidewater.postgres.stream;
-import io.tidewater.base.UserError;
-import io.tidewater.base.RetryPolicy;
-import io.tidewater.base.Environment;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.tidewater.base.Environment;
+import io.tidewater.base.RetryPolicy;
+import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.CopyStream;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.DatabaseException;
@@ -38,7 +38,8 @@ final class Lanes implements AutoCloseable {
     /** A standby gets only short stretches, and nothing else would notice that it has frozen. */
     private static final Duration STANDBY_SILENCE = Duration.ofSeconds(10);
 
-    private static final RetryPolicy UNTIL_REPLAYED = RetryPolicy.every(Duration.ofMillis(100)).atMost(100);
+    private static final RetryPolicy UNTIL_REPLAYED =
+            RetryPolicy.every(Duration.ofMillis(100)).atMost(100);
 
     /**
      * @param rows at the first of them
