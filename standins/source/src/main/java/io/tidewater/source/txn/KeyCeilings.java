@@ -7,8 +7,10 @@ import io.tidewater.source.schema.Table;
 import io.tidewater.source.storage.KeyRange;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /**
  * For each table, a bound above all its stored keys, so that inserting ascending keys reads nothing from storage.
@@ -18,14 +20,21 @@ import java.util.concurrent.atomic.AtomicReference;
  * slightly out of order, all stay above it.
  */
 final class KeyCeilings {
-    private final Replica replica;
+    private final Function<KeyRange, Optional<byte[]>> lastStored;
     private final Map<Integer, AtomicReference<byte[]>> byStorage = new ConcurrentHashMap<>();
 
     KeyCeilings(Replica replica) {
-        this.replica = replica;
+        this(range -> {
+            try (View view = replica.view()) {
+                return view.rows().lastKey(range);
+            }
+        });
     }
 
-    /** Every key is asked about before it is first written, so a bound is in place before it needs raising. */
+    KeyCeilings(Function<KeyRange, Optional<byte[]>> lastStored) {
+        this.lastStored = lastStored;
+    }
+
     boolean isAboveAll(byte[] key) {
         int storageId = Ints.fromByteArray(key);
         AtomicReference<byte[]> ceiling = byStorage.get(storageId);
@@ -36,7 +45,12 @@ final class KeyCeilings {
     }
 
     void raise(KeyRange written) {
-        AtomicReference<byte[]> ceiling = byStorage.get(Ints.fromByteArray(written.from()));
+        int storageId = Ints.fromByteArray(written.from());
+        AtomicReference<byte[]> ceiling = byStorage.get(storageId);
+        if (ceiling == null) {
+            // This waits for a search that is under way, which may not see these rows. A later one will.
+            ceiling = byStorage.compute(storageId, (_, found) -> found);
+        }
         if (ceiling != null && Arrays.compareUnsigned(ceiling.get(), written.to()) < 0) {
             ceiling.accumulateAndGet(written.to(), (a, b) -> Arrays.compareUnsigned(a, b) >= 0 ? a : b);
         }
@@ -48,9 +62,6 @@ final class KeyCeilings {
 
     private AtomicReference<byte[]> find(int storageId) {
         KeyRange range = Table.rangeOf(storageId);
-        try (View view = replica.view()) {
-            return new AtomicReference<>(
-                    view.rows().lastKey(range).map(KeyRange::justAfter).orElse(range.from()));
-        }
+        return new AtomicReference<>(lastStored.apply(range).map(KeyRange::justAfter).orElse(range.from()));
     }
 }
