@@ -10,4 +10,4 @@
 
 **Test.** Five lines of `errors.sql`, where the collation must meet another. Four fail without the fix.
 
-**Tried to break it.** No tester has yet.
+**Tried to break it.** Of 1,251 queries on 15 and 18, 17 gave other rows. All had an explicit `COLLATE "default"` on the compared argument, which the fix took for no collation. It is now passed on too, and two more lines of `errors.sql` fail without that.

@@ -140,3 +140,5 @@ SELECT string_to_array(name, ' ', 'x' COLLATE "C") < ARRAY['a' COLLATE "POSIX"] 
 SELECT array_remove(ARRAY[name], 'x' COLLATE "C") < ARRAY['a' COLLATE "POSIX"] FROM customers
 SELECT array_replace(ARRAY[name], 'x' COLLATE "C", 'y') < ARRAY['a' COLLATE "POSIX"] FROM customers
 SELECT array_to_string(ARRAY[name], ',', 'x' COLLATE "C") < 'a' COLLATE "POSIX" FROM customers
+SELECT nullif(name, 'x' COLLATE "default") < 'a' COLLATE "POSIX" FROM customers
+SELECT array_remove(ARRAY[name], 'x' COLLATE "default") < ARRAY['a' COLLATE "POSIX"] FROM customers
