@@ -5,7 +5,13 @@ CREATE TABLE people (id int PRIMARY KEY, name text, code char(9), hash text GENE
 INSERT INTO people VALUES (1, 'Müller', 'é'), (2, '€ 5', 'x'), (3, 'Šárka', 'ÿ'), (4, 'plain', NULL), (5, '', ''), (6, NULL, NULL);
 CREATE TABLE docs AS SELECT '{"àr": 1, "zzz": 2}'::jsonb AS doc;
 CREATE VIEW sizes AS SELECT id, octet_length(name) FROM people;
+CREATE SCHEMA ééééééééééééééééééééééééééééééé_schema;
+CREATE TABLE ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table (id int PRIMARY KEY, ééééééééééééééééééééééééééééééé_ int, ééééééééééééééééééééééééééééééé_net int, twice int GENERATED ALWAYS AS (ééééééééééééééééééééééééééééééé_net * 2) STORED);
+INSERT INTO ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table VALUES (1, 9000, 100);
+CREATE VIEW amounts AS SELECT ééééééééééééééééééééééééééééééé_net AS amount FROM ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table;
 -- check
+SELECT ééééééééééééééééééééééééééééééé_net, twice, amount, ééééééééééééééééééééééééééééééé_ééééééééééééééééééééééééééééééé_.id FROM ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table ééééééééééééééééééééééééééééééé_ééééééééééééééééééééééééééééééé_, amounts;
+SELECT 'ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table'::regclass;
 SELECT * FROM people JOIN sizes USING (id) ORDER BY id;
 SELECT md5(name), bit_length(name), octet_length(code), ascii(name), sha256(name::bytea), convert_to(name, 'UTF8') FROM people ORDER BY id;
 SELECT 'é'::bytea, '{é}'::bytea[], md5('é'), ascii('€'), chr(65), 'é'::name;

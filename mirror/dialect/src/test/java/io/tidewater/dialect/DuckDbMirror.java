@@ -9,6 +9,7 @@ import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.Lexer;
 import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -63,7 +64,10 @@ final class DuckDbMirror implements AutoCloseable {
             String sql = probe.parameters().isEmpty()
                     ? probe.sql()
                     : Pattern.compile("\\?").matcher(probe.sql()).replaceAll(_ -> "\\$" + ++marks[0]);
-            Translation translation = Translator.translate(sql, List.of(), zone, new Catalog() {
+            // A server splits each message first, which cuts its long names.
+            String split = String.join(
+                    "; ", Lexer.split(sql).stream().map(Lexer.Span::sql).toList());
+            Translation translation = Translator.translate(split, List.of(), zone, new Catalog() {
                 @Override
                 public Optional<Relation> relation(String schema, String name) {
                     return Optional.ofNullable(tables.get(name));

@@ -9,6 +9,7 @@ import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.dialect.value.Texts;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.sql.Lexer;
@@ -73,10 +74,17 @@ final class SystemFunctions {
     }
 
     private static void objectIds(FunctionTable table) {
-        table.scalar("#name_part(text, int4) text").java((String name, Long fromEnd) -> {
+        table.scalar("#name_part(text, int4)")
+                .by(site -> site.call(
+                        "#cut_name_part",
+                        site.at(0),
+                        site.at(1),
+                        Expr.text(site.functions().catalog().sourceEncoding().name())));
+        table.scalar("#cut_name_part(text, int4, text) text").java((String name, Long fromEnd, String encoding) -> {
             List<String> parts = Lexer.tokenize(name).stream()
                     .filter(Token::isIdentifier)
                     .map(Token::text)
+                    .map(SourceEncoding.named(encoding).nameLength()::cut)
                     .toList();
             return fromEnd <= parts.size() ? parts.get(parts.size() - fromEnd.intValue()) : null;
         });

@@ -88,7 +88,9 @@ public record Derivation(Strength strength, long collation, List<Derivation> fie
             return result;
         }
         Derivation given = ofResult(result.type(), arguments);
-        return given.collation == Collations.DEFAULT && given.strength != Strength.EXPLICIT ? result : given.mark(result);
+        return given.collation == Collations.DEFAULT && given.strength != Strength.EXPLICIT
+                ? result
+                : given.mark(result);
     }
 
     /** As seen from outside the query that computes the value. */

@@ -9,6 +9,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgwire.sql.NameLength;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -56,6 +57,13 @@ public final class SourceEncoding {
     /** Whether each byte counts as a character. The mirror takes such text only if it is valid as UTF-8. */
     public boolean isRaw() {
         return name.equals("SQL_ASCII");
+    }
+
+    public NameLength nameLength() {
+        if (isUtf8() || isRaw()) {
+            return NameLength.UTF8;
+        }
+        return name.startsWith("EUC_") ? NameLength.TWO_BYTES : NameLength.ONE_BYTE;
     }
 
     /** It has the characters that are known to have one byte each. */

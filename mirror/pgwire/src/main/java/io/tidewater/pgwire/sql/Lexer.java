@@ -1,7 +1,5 @@
 package io.tidewater.pgwire.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.tidewater.base.Work;
@@ -10,6 +8,7 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,8 +23,10 @@ public final class Lexer {
     private static final int BYTES_PER_TOKEN = 96;
 
     private static final int MAX_STATEMENTS = 1_000_000;
-    private static final int MAX_IDENTIFIER_BYTES = 63;
-    private static final String FEED_SUFFIX = "$changes";
+    /** For text from {@link #split} or from the source, whose names have been cut already. */
+    private static final LiteralRules RESPELLED =
+            new LiteralRules(LiteralRules.USUAL.version(), Optional.empty(), NameLength.ONE_BYTE);
+
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
 
     private final String sql;
@@ -36,7 +37,7 @@ public final class Lexer {
     private @Nullable String respelled;
 
     public Lexer(String sql) {
-        this(sql, () -> LiteralRules.USUAL);
+        this(sql, () -> RESPELLED);
     }
 
     private Lexer(String sql, Supplier<LiteralRules> rules) {
@@ -75,7 +76,7 @@ public final class Lexer {
     /**
      * The same under other rules. The statements come respelled for the usual ones, so no later reader needs to know them.
      *
-     * @param rules asked only for a literal that depends on them
+     * @param rules asked only for a literal or a name that depends on them
      */
     public static List<Span> split(String sql, Supplier<LiteralRules> rules) {
         var lexer = new Lexer(sql, rules);
@@ -127,7 +128,7 @@ public final class Lexer {
         }
         char c = sql.charAt(at);
         if (c == '\'' || c == '"') {
-            return quoted(start, false);
+            return withNameCut(quoted(start, false));
         }
         if (isDigit(c) || (c == '.' && isDigit(peek(1)))) {
             return number(start);
@@ -188,12 +189,12 @@ public final class Lexer {
             if (OWN_ESCAPE.matcher(sql).region(at, sql.length()).lookingAt()) {
                 throw PgException.unsupported("UESCAPE").at(at);
             }
-            return token(raw.kind(), Escapes.unicode(raw.text(), start), start);
+            return withNameCut(token(raw.kind(), Escapes.unicode(raw.text(), start), start));
         }
         while (startsWord(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
             at++;
         }
-        return token(Kind.WORD, truncate(Ascii.toLowerCase(sql.substring(start, at))), start);
+        return name(Kind.WORD, Ascii.toLowerCase(sql.substring(start, at)), start);
     }
 
     private Token quoted(int start, boolean backslashes) {
@@ -226,7 +227,7 @@ public final class Lexer {
         if (text.isEmpty()) {
             throw error("zero-length delimited identifier", start);
         }
-        return token(Kind.QUOTED_IDENTIFIER, truncate(text.toString()), start);
+        return token(Kind.QUOTED_IDENTIFIER, text.toString(), start);
     }
 
     /** Two strings with a line break between them are one. */
@@ -309,7 +310,7 @@ public final class Lexer {
             at++;
         } else if (OPERATOR_CHARS.indexOf(c) >= 0) {
             while (OPERATOR_CHARS.indexOf(peek(0)) >= 0 && !sql.startsWith("--", at) && !sql.startsWith("/*", at)) {
-                if (++at - start > MAX_IDENTIFIER_BYTES) {
+                if (++at - start > NameLength.MAX_BYTES) {
                     throw error("operator too long", start);
                 }
             }
@@ -326,23 +327,19 @@ public final class Lexer {
         return token(Kind.SYMBOL, text.equals("!=") ? "<>" : text, start);
     }
 
-    /** A feed's suffix comes on top of the limit. Cut off, it would leave the name of the table itself. */
-    private static String truncate(String name) {
-        return name.endsWith(FEED_SUFFIX)
-                ? cut(name.substring(0, name.length() - FEED_SUFFIX.length())) + FEED_SUFFIX
-                : cut(name);
+    private Token withNameCut(Token quoted) {
+        return quoted.kind() == Kind.STRING ? quoted : name(quoted.kind(), quoted.text(), quoted.start());
     }
 
-    private static String cut(String name) {
-        if (name.length() * 3L <= MAX_IDENTIFIER_BYTES) {
-            return name;
+    private Token name(Kind kind, String written, int start) {
+        String name = NameLength.ONE_BYTE.cut(written);
+        if (!NameLength.UTF8.cut(written).equals(name)) {
+            name = rules.get().names().cut(written);
+            if (!name.equals(written)) {
+                respelled = kind == Kind.WORD ? name : Quoting.identifier(name);
+            }
         }
-        byte[] bytes = name.getBytes(UTF_8);
-        int length = Math.min(bytes.length, MAX_IDENTIFIER_BYTES);
-        while (length < bytes.length && (bytes[length] & 0xc0) == 0x80) {
-            length--;
-        }
-        return new String(bytes, 0, length, UTF_8);
+        return token(kind, name, start);
     }
 
     private void skipDigits() {

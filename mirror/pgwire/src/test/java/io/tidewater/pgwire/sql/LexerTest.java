@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LexerTest {
@@ -29,9 +30,17 @@ class LexerTest {
                 .containsExactly("a", "<", "-", "1", "<>", "b", "->>", "c", "::", "d", "@-", "e", "*", "f", "");
     }
 
-    @Test
-    void cutsLongNamesAtACharacterBoundary() {
-        assertThat(texts("é".repeat(40)).getFirst()).isEqualTo("é".repeat(31));
+    @ParameterizedTest
+    @CsvSource({"UTF8, é, 31", "UTF8, 亜, 21", "UTF8, 😀, 15", "UTF8, a, 63", "ONE_BYTE, я, 63", "TWO_BYTES, 亜, 31"})
+    void cutsLongNamesWhereTheSourceDoes(NameLength names, String letter, int kept) {
+        String escaped = "\\+%06x".formatted(letter.codePointAt(0)).repeat(70);
+        String sql = "# \"#\" #$changes U&\"%s\" x".formatted(escaped).replace("#", letter.repeat(70));
+        String name = letter.repeat(kept);
+
+        assertThat(texts(Lexer.split(sql, () -> new LiteralRules(15, Optional.empty(), names))
+                        .getFirst()
+                        .sql()))
+                .containsExactly(name, name, name + "$changes", name, "x", "");
     }
 
     @Test
@@ -42,7 +51,8 @@ class LexerTest {
 
     @Test
     void respellsWhatOtherRulesReadAndKeepsThePositions() {
-        var rules = new LiteralRules(16, Optional.of(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)));
+        var rules = new LiteralRules(
+                16, Optional.of(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)), NameLength.ONE_BYTE);
 
         assertThat(Lexer.split("a E'\\374\\047\\\\374' '\\374' b; 1_000.5, 0x_fF c", () -> rules))
                 .extracting(Lexer.Span::sql)
@@ -52,7 +62,7 @@ class LexerTest {
     @ParameterizedTest
     @ValueSource(strings = {"a 1__0", "a 1_", "a 1_.5", "a 1._5", "a 0x", "a 0x1_", "a 0b12", "a 0o8", "a 1_0e"})
     void laterNumbersHaveTheirRulesToo(String sql) {
-        assertThatThrownBy(() -> Lexer.split(sql, () -> new LiteralRules(16, Optional.empty())))
+        assertThatThrownBy(() -> Lexer.split(sql, () -> new LiteralRules(16, Optional.empty(), NameLength.UTF8)))
                 .isInstanceOfSatisfying(
                         PgException.class, e -> assertThat(e.state()).isEqualTo(SqlState.SYNTAX_ERROR));
     }

@@ -125,7 +125,10 @@ final class QueryRunner implements AutoCloseable {
     LiteralRules literalRules() {
         SourceServer server = SourceServer.of(described(reads.likely()).database());
         SourceEncoding encoding = SourceEncoding.named(server.encoding());
-        return new LiteralRules(server.version(), encoding.isUtf8() ? Optional.empty() : Optional.of(encoding::text));
+        return new LiteralRules(
+                server.version(),
+                encoding.isUtf8() ? Optional.empty() : Optional.of(encoding::text),
+                encoding.nameLength());
     }
 
     /** Fixes the position of a transaction that is one read. */

@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.dialect.Conventions;
+import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.pgwire.session.SessionSettings;
@@ -9,6 +10,7 @@ import io.tidewater.query.system.SearchPath;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceRole;
+import io.tidewater.table.schema.SourceServer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -79,7 +81,11 @@ final class SessionConventions {
             var times = new Conventions.Times(parsed.zone(), parsed.inputStyle());
             meaning = new Meaning(
                     new Conventions(times, times, Map.copyOf(unfollowed)),
-                    SearchPath.parse(settings.get(Convention.SEARCH_PATH.setting()), SourceRole.of(followed, role)),
+                    SearchPath.parse(
+                            settings.get(Convention.SEARCH_PATH.setting()),
+                            SourceRole.of(followed, role),
+                            SourceEncoding.named(SourceServer.of(followed).encoding())
+                                    .nameLength()),
                     generation);
         }
         return meaning;

@@ -2,8 +2,7 @@ package io.tidewater.query.system;
 
 import com.google.common.base.Ascii;
 import io.tidewater.pgwire.session.Convention;
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgwire.sql.NameLength;
 import io.tidewater.table.schema.SourceRole;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +21,7 @@ public record SearchPath(List<String> named, SourceRole role) {
     private static final Pattern ITEM = Pattern.compile("\"(?:[^\"]|\"\")++\"|\"\"|[^,\\s]+");
 
     /** Reads the {@code search_path} setting. Its items are not SQL: without quotes, one may hold any punctuation. */
-    public static SearchPath parse(String setting, SourceRole role) {
+    public static SearchPath parse(String setting, SourceRole role, NameLength names) {
         return new SearchPath(
                 ITEM.matcher(setting)
                         .results()
@@ -31,15 +30,9 @@ public record SearchPath(List<String> named, SourceRole role) {
                                         .substring(1, item.group().length() - 1)
                                         .replace("\"\"", "\"")
                                 : Ascii.toLowerCase(item.group()))
-                        .map(SearchPath::truncated)
+                        .map(names::cut)
                         .toList(),
                 role);
-    }
-
-    private static String truncated(String name) {
-        return name.isEmpty()
-                ? name
-                : Lexer.tokenize(Quoting.identifier(name)).getFirst().text();
     }
 
     boolean isUnknown() {

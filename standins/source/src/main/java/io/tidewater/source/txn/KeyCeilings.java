@@ -62,6 +62,7 @@ final class KeyCeilings {
 
     private AtomicReference<byte[]> find(int storageId) {
         KeyRange range = Table.rangeOf(storageId);
-        return new AtomicReference<>(lastStored.apply(range).map(KeyRange::justAfter).orElse(range.from()));
+        return new AtomicReference<>(
+                lastStored.apply(range).map(KeyRange::justAfter).orElse(range.from()));
     }
 }

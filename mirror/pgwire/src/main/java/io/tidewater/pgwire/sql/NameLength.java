@@ -1,0 +1,40 @@
+package io.tidewater.pgwire.sql;
+
+import com.google.common.base.Ascii;
+
+/** How an encoding measures a name, which PostgreSQL cuts to 63 bytes. */
+public enum NameLength {
+    UTF8,
+    /** No encoding keeps more of a name. */
+    ONE_BYTE,
+    /** Beyond ASCII. The rare characters that have more are counted as two. */
+    TWO_BYTES;
+
+    static final int MAX_BYTES = 63;
+    private static final String FEED_SUFFIX = "$changes";
+
+    /** A feed's suffix comes on top of the limit. Cut off, it would leave the name of the table itself. */
+    public String cut(String name) {
+        return name.endsWith(FEED_SUFFIX)
+                ? head(name.substring(0, name.length() - FEED_SUFFIX.length())) + FEED_SUFFIX
+                : head(name);
+    }
+
+    private String head(String name) {
+        int bytes = 0;
+        for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
+            bytes += width(name.codePointAt(at));
+            if (bytes > MAX_BYTES) {
+                return name.substring(0, at);
+            }
+        }
+        return name;
+    }
+
+    private int width(int character) {
+        if (character <= Ascii.MAX || this == ONE_BYTE) {
+            return 1;
+        }
+        return this == TWO_BYTES || character < 0x800 ? 2 : Character.charCount(character) + 2;
+    }
+}
