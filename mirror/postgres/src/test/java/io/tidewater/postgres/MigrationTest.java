@@ -507,7 +507,6 @@ class MigrationTest extends OnEachVersion {
         rig.set("source.audit_interval", "1h");
         rig.sql("CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, r regclass); INSERT INTO t VALUES (1, 's')");
         rig.start();
-        rig.settled();
         rig.unannounced("ALTER SEQUENCE s RENAME TO renamed");
         assertThat(rig.contents()).containsEntry("t", List.of("1|public.renamed"));
     }
