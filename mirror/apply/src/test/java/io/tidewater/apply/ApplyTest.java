@@ -16,6 +16,7 @@ import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.state.AppliedReader;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Deletes;
+import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -69,6 +70,31 @@ class ApplyTest {
         assertThat(mirror.state().table(1).keyRuns()).isNotEmpty();
         assertThat(mirror.state().table(1).files().values())
                 .anyMatch(file -> file.deletes().stored().isPresent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void aDamagedKeyRunIsGivenUpByASearchOrAMerge(int updates) {
+        Orders orders = new Orders(1, Orders.Keying.UUID, 12, 1);
+        TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
+        while (mirror.state().tables().values().stream().allMatch(table -> table.keyRuns().isEmpty())) {
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, 600, 6000, 1000)));
+            mirror.round();
+        }
+        KeyRun run = mirror.state().table(1).keyRuns().firstEntry().getValue();
+        run.objects().distinct().forEach(object -> {
+            mirror.objects.delete(object);
+            mirror.objects.create(object, new byte[10]);
+        });
+        mirror.restart();
+
+        for (int round = 0; round < 100 && mirror.state().table(1).keyRuns().containsKey(run.id()); round++) {
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, updates, 6000, updates)));
+            mirror.round();
+        }
+
+        assertThat(mirror.state().table(1).keyRuns()).doesNotContainKey(run.id());
+        assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
     }
 
     @ParameterizedTest

@@ -2,6 +2,8 @@ package io.tidewater.apply.keys;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.parquet.MissingFileException;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Masks;
@@ -131,7 +133,11 @@ public final class RowFinder {
         for (KeyRun run : directory.keyRuns()) {
             missing = withoutLive(missing, findings.hits);
             findings.hits.clear();
-            searchRun(run, missing, findings);
+            try {
+                searchRun(run, missing, findings);
+            } catch (MissingFileException | CorruptDataException e) {
+                throw new UnreadableRunException(table.id(), run.id(), e);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.apply.tables;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.apply.keys.UnreadableRunException;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -86,7 +87,11 @@ public final class Applier {
         if (state.paused() || state.pending().isEmpty()) {
             return POLL;
         }
-        turn.take(this::applyRound);
+        try {
+            turn.take(this::applyRound);
+        } catch (UnreadableRunException e) {
+            KeyIndexer.giveUp(committer, e.tableId(), List.of(e.runId()), e);
+        }
         if (storeDeletes.tick()) {
             turn.take(this::storeDeletes);
         }

@@ -1,5 +1,10 @@
 package io.tidewater.apply.tables;
 
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.MirrorState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Purge;
@@ -29,6 +34,7 @@ import java.util.stream.Stream;
  * merge again and still overlap, as those of random keys and of scattered updates do, get a key run. Key runs merge in tiers.
  */
 public final class KeyIndexer {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyIndexer.class);
     private static final int FAN_IN = 4;
 
     private final Workbench bench;
@@ -146,14 +152,33 @@ public final class KeyIndexer {
                     keyRuns,
                     Optional.of(new KeyRunWriter(bench, keys, staging::nextKey)
                             .write(table, vectors, Lists.transform(fileRuns, Run::files), keyRuns)));
+        } catch (MissingFileException | CorruptDataException e) {
+            if (keyRuns.isEmpty()) {
+                throw e;
+            }
+            giveUp(committer, table.id(), Lists.transform(keyRuns, KeyRun::id), e);
+            return true;
         }
+    }
+
+    /** Removes key runs that cannot be read. Their files are then searched themselves, until they get a new one. */
+    static void giveUp(Committer committer, int tableId, List<Long> runIds, RuntimeException damage) {
+        LOG.warn("Giving up a key run of table {}: {}", tableId, damage.getMessage());
+        committer.commit(now -> removals(now, tableId, runIds).toList());
+    }
+
+    private static Stream<Change> removals(MirrorState state, int tableId, List<Long> runIds) {
+        TableState table = state.tables().get(tableId);
+        return runIds.stream()
+                .filter(id -> table != null && table.keyRuns().containsKey(id))
+                .map(id -> new Change.KeyRunRemoved(tableId, id));
     }
 
     private boolean replace(TableState table, List<KeyRun> old, Optional<KeyRun> replacement) {
         return committer.commit(now -> !now.tables().containsKey(table.id())
                 ? List.of()
                 : Stream.<Change>concat(
-                                old.stream().map(run -> new Change.KeyRunRemoved(table.id(), run.id())),
+                                removals(now, table.id(), Lists.transform(old, KeyRun::id)),
                                 replacement.stream().map(run -> new Change.KeyRunAdded(table.id(), run)))
                         .toList());
     }
