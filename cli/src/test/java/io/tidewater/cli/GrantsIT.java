@@ -49,6 +49,9 @@ class GrantsIT {
                 CREATE SCHEMA crm;
                 CREATE TABLE crm.calls (id int PRIMARY KEY, stage stage NOT NULL, note varchar(9), "Tags" text[]);
                 CREATE TABLE crm.notes (id int PRIMARY KEY, call int REFERENCES crm.calls);
+                CREATE TABLE crm.agents (id int PRIMARY KEY, code text UNIQUE, boss text CONSTRAINT unrestorable_key REFERENCES crm.agents (code));
+                CREATE TABLE crm.agents_pkey1 (); CREATE TABLE crm.nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn (id int PRIMARY KEY);
+                ALTER INDEX crm.agents_pkey RENAME TO agents_key; CREATE TABLE crm.agents_pkey ();
                 COMMENT ON TABLE crm.calls IS 'who rang';
                 CREATE VIEW crm.a_won AS SELECT id, note FROM crm.calls WHERE stage = 'won';
                 CREATE VIEW crm.a_first AS SELECT min(id) FROM crm.a_won;
@@ -163,6 +166,7 @@ class GrantsIT {
             assertThat(dumped.err())
                     .containsOnlyOnce("leave out the view crm.unrestorable_part,")
                     .containsOnlyOnce("leave out the generated column crm.locks.unrestorable,")
+                    .containsOnlyOnce("leave out the foreign key unrestorable_key of crm.agents,")
                     .doesNotContain("leave out the view crm.by_key");
             // Release 18 writes a setting that a server of release 15 does not know.
             String script = dumped.out().replace("SET transaction_timeout = 0;", "");

@@ -77,7 +77,8 @@ class ApplyTest {
     void aDamagedKeyRunIsGivenUpByASearchOrAMerge(int updates) {
         Orders orders = new Orders(1, Orders.Keying.UUID, 12, 1);
         TestMirror mirror = mirrorOf(SMALL_FILES, WEEK, List.of(orders));
-        while (mirror.state().tables().values().stream().allMatch(table -> table.keyRuns().isEmpty())) {
+        while (mirror.state().tables().values().stream()
+                .allMatch(table -> table.keyRuns().isEmpty())) {
             mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 2000, 600, 6000, 1000)));
             mirror.round();
         }

@@ -3,6 +3,7 @@ package io.tidewater.dialect;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.SourceEncoding;
+import io.tidewater.pgwire.sql.NameRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,10 @@ public interface Catalog {
 
     default SourceEncoding sourceEncoding() {
         return SourceEncoding.named("UTF8");
+    }
+
+    default NameRules nameRules() {
+        return NameRules.UTF8;
     }
 
     /** By each name that a label of the enum has had, the present one. */

@@ -2,15 +2,15 @@ package io.tidewater.apply.keys;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.parquet.MissingFileException;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Extent;

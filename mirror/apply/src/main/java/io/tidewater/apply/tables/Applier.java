@@ -3,7 +3,6 @@ package io.tidewater.apply.tables;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.apply.keys.UnreadableRunException;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -15,6 +14,7 @@ import io.tidewater.apply.indexes.CommandedIndexes;
 import io.tidewater.apply.keys.FileDirectory;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.RowFinder;
+import io.tidewater.apply.keys.UnreadableRunException;
 import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Pace;

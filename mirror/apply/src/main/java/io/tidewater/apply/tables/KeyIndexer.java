@@ -1,10 +1,5 @@
 package io.tidewater.apply.tables;
 
-import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.parquet.MissingFileException;
-import io.tidewater.table.state.MirrorState;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Purge;
@@ -13,9 +8,12 @@ import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyRunWriter;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.KeyRun;
+import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
@@ -28,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the number of places where a key must be sought from growing with the table. Runs of files that are too large to

@@ -9,14 +9,16 @@ import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.dialect.value.Numerics;
-import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.dialect.value.Texts;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.NameLength;
+import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TypeName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What tools use to read the catalog, and the functions that belong to no family. */
 final class SystemFunctions {
@@ -73,21 +75,29 @@ final class SystemFunctions {
                 Expr.Each.of(site.at(0), option -> site.inline("substr($1, nullif(strpos($1, '='), 0) + 1)", option))));
     }
 
+    private static @Nullable String namePart(String name, long fromEnd, NameRules rules) {
+        List<String> parts = Lexer.tokenize(name).stream()
+                .filter(Token::isIdentifier)
+                .map(token -> rules.read(token.text(), token.kind() != Token.Kind.WORD))
+                .toList();
+        return fromEnd <= parts.size() ? parts.get(parts.size() - (int) fromEnd) : null;
+    }
+
     private static void objectIds(FunctionTable table) {
-        table.scalar("#name_part(text, int4)")
-                .by(site -> site.call(
-                        "#cut_name_part",
-                        site.at(0),
-                        site.at(1),
-                        Expr.text(site.functions().catalog().sourceEncoding().name())));
-        table.scalar("#cut_name_part(text, int4, text) text").java((String name, Long fromEnd, String encoding) -> {
-            List<String> parts = Lexer.tokenize(name).stream()
-                    .filter(Token::isIdentifier)
-                    .map(Token::text)
-                    .map(SourceEncoding.named(encoding).nameLength()::cut)
-                    .toList();
-            return fromEnd <= parts.size() ? parts.get(parts.size() - fromEnd.intValue()) : null;
+        table.scalar("#name_part(text, int4)").by(site -> {
+            NameRules rules = site.functions().catalog().nameRules();
+            return site.call(
+                    rules.foldsAllLetters() ? "#folded_name_part" : "#cut_name_part",
+                    site.at(0),
+                    site.at(1),
+                    Expr.text(rules.length().name()));
         });
+        table.scalar("#cut_name_part(text, int4, text) text")
+                .java((String name, Long fromEnd, String length) ->
+                        namePart(name, fromEnd, new NameRules(NameLength.valueOf(length), false)));
+        table.scalar("#folded_name_part(text, int4, text) text")
+                .java((String name, Long fromEnd, String length) ->
+                        namePart(name, fromEnd, new NameRules(NameLength.valueOf(length), true)));
         table.scalar("#fixed_id(text) oid")
                 .java((String name) -> name.matches("\\d{1,10}")
                         ? Long.valueOf(name)

@@ -10,6 +10,7 @@ import com.google.common.base.Utf8;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.sql.NameLength;
+import io.tidewater.pgwire.sql.NameRules;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -59,11 +60,14 @@ public final class SourceEncoding {
         return name.equals("SQL_ASCII");
     }
 
-    public NameLength nameLength() {
+    /** @param ctype the database's locale, by which an encoding of one byte folds its letters */
+    public NameRules nameRules(String ctype) {
         if (isUtf8() || isRaw()) {
-            return NameLength.UTF8;
+            return NameRules.UTF8;
         }
-        return name.startsWith("EUC_") ? NameLength.TWO_BYTES : NameLength.ONE_BYTE;
+        return name.startsWith("EUC_")
+                ? new NameRules(NameLength.TWO_BYTES, false)
+                : new NameRules(NameLength.ONE_BYTE, !ctype.equals("C") && !ctype.equals("POSIX"));
     }
 
     /** It has the characters that are known to have one byte each. */

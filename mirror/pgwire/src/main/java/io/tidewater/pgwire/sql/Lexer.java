@@ -1,6 +1,7 @@
 package io.tidewater.pgwire.sql;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.tidewater.base.Work;
 import io.tidewater.pgwire.PgException;
@@ -23,9 +24,11 @@ public final class Lexer {
     private static final int BYTES_PER_TOKEN = 96;
 
     private static final int MAX_STATEMENTS = 1_000_000;
-    /** For text from {@link #split} or from the source, whose names have been cut already. */
+    /** For text from {@link #split} or from the source, whose names have been cut and folded already. */
     private static final LiteralRules RESPELLED =
-            new LiteralRules(LiteralRules.USUAL.version(), Optional.empty(), NameLength.ONE_BYTE);
+            new LiteralRules(LiteralRules.USUAL.version(), Optional.empty(), new NameRules(NameLength.ONE_BYTE, false));
+
+    private static final NameRules STRICTEST = new NameRules(NameLength.UTF8, true);
 
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
 
@@ -194,7 +197,7 @@ public final class Lexer {
         while (startsWord(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
             at++;
         }
-        return name(Kind.WORD, Ascii.toLowerCase(sql.substring(start, at)), start);
+        return name(Kind.WORD, sql.substring(start, at), start);
     }
 
     private Token quoted(int start, boolean backslashes) {
@@ -332,12 +335,12 @@ public final class Lexer {
     }
 
     private Token name(Kind kind, String written, int start) {
-        String name = NameLength.ONE_BYTE.cut(written);
-        if (!NameLength.UTF8.cut(written).equals(name)) {
-            name = rules.get().names().cut(written);
-            if (!name.equals(written)) {
-                respelled = kind == Kind.WORD ? name : Quoting.identifier(name);
-            }
+        boolean quoted = kind != Kind.WORD;
+        String name = RESPELLED.names().read(written, quoted);
+        if (!CharMatcher.ascii().matchesAllOf(written)
+                && !STRICTEST.read(written, quoted).equals(name)) {
+            name = rules.get().names().read(written, quoted);
+            respelled = name.equals(written) ? null : quoted ? Quoting.identifier(name) : name;
         }
         return token(kind, name, start);
     }

@@ -16,15 +16,20 @@ public enum NameLength {
     /** A feed's suffix comes on top of the limit. Cut off, it would leave the name of the table itself. */
     public String cut(String name) {
         return name.endsWith(FEED_SUFFIX)
-                ? head(name.substring(0, name.length() - FEED_SUFFIX.length())) + FEED_SUFFIX
-                : head(name);
+                ? head(name.substring(0, name.length() - FEED_SUFFIX.length()), MAX_BYTES) + FEED_SUFFIX
+                : head(name, MAX_BYTES);
     }
 
-    private String head(String name) {
+    /** As much of the name as leaves room for a suffix in ASCII, and that suffix. */
+    public String join(String name, String suffix) {
+        return head(name, MAX_BYTES - suffix.length()) + suffix;
+    }
+
+    private String head(String name, int mostBytes) {
         int bytes = 0;
         for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
             bytes += width(name.codePointAt(at));
-            if (bytes > MAX_BYTES) {
+            if (bytes > mostBytes) {
                 return name.substring(0, at);
             }
         }

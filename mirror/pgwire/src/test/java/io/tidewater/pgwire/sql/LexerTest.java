@@ -37,10 +37,19 @@ class LexerTest {
         String sql = "# \"#\" #$changes U&\"%s\" x".formatted(escaped).replace("#", letter.repeat(70));
         String name = letter.repeat(kept);
 
-        assertThat(texts(Lexer.split(sql, () -> new LiteralRules(15, Optional.empty(), names))
+        assertThat(texts(Lexer.split(sql, () -> new LiteralRules(15, Optional.empty(), new NameRules(names, false)))
                         .getFirst()
                         .sql()))
                 .containsExactly(name, name, name + "$changes", name, "x", "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, Öl", "true, öl"})
+    void foldsLettersAsTheSourceDoes(boolean all, String folded) {
+        var rules = new LiteralRules(15, Optional.empty(), new NameRules(NameLength.ONE_BYTE, all));
+
+        assertThat(texts(Lexer.split("ÖL \"ÖL\"", () -> rules).getFirst().sql()))
+                .containsExactly(folded, "ÖL", "");
     }
 
     @Test
@@ -52,7 +61,7 @@ class LexerTest {
     @Test
     void respellsWhatOtherRulesReadAndKeepsThePositions() {
         var rules = new LiteralRules(
-                16, Optional.of(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)), NameLength.ONE_BYTE);
+                16, Optional.of(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)), NameRules.UTF8);
 
         assertThat(Lexer.split("a E'\\374\\047\\\\374' '\\374' b; 1_000.5, 0x_fF c", () -> rules))
                 .extracting(Lexer.Span::sql)
@@ -62,7 +71,7 @@ class LexerTest {
     @ParameterizedTest
     @ValueSource(strings = {"a 1__0", "a 1_", "a 1_.5", "a 1._5", "a 0x", "a 0x1_", "a 0b12", "a 0o8", "a 1_0e"})
     void laterNumbersHaveTheirRulesToo(String sql) {
-        assertThatThrownBy(() -> Lexer.split(sql, () -> new LiteralRules(16, Optional.empty(), NameLength.UTF8)))
+        assertThatThrownBy(() -> Lexer.split(sql, () -> new LiteralRules(16, Optional.empty(), NameRules.UTF8)))
                 .isInstanceOfSatisfying(
                         PgException.class, e -> assertThat(e.state()).isEqualTo(SqlState.SYNTAX_ERROR));
     }

@@ -9,10 +9,14 @@ import io.tidewater.query.system.SearchPath;
 final class DumpWarnings {
     private boolean sent;
 
+    static boolean isDump(Client client) {
+        return client.settings().get("application_name").equals("pg_dump");
+    }
+
     /** They go out when the session first reads the rules of views, as each dump does. */
     void sendFor(QueryPlan plan, Client client, Users users) {
         if (!sent
-                && client.settings().get("application_name").equals("pg_dump")
+                && isDump(client)
                 && plan.translation().scans().stream()
                         .anyMatch(scan -> scan.table().name().equals("pg_rewrite"))) {
             sent = true;

@@ -22,6 +22,7 @@ import io.tidewater.query.server.PreparedQuery.Reading;
 import io.tidewater.query.server.SessionConventions.Meaning;
 import io.tidewater.query.server.Translations.Translated;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
@@ -128,7 +129,7 @@ final class QueryRunner implements AutoCloseable {
         return new LiteralRules(
                 server.version(),
                 encoding.isUtf8() ? Optional.empty() : Optional.of(encoding::text),
-                encoding.nameLength());
+                SourceIdentifiers.rulesOf(server));
     }
 
     /** Fixes the position of a transaction that is one read. */

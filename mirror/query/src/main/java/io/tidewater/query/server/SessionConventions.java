@@ -2,11 +2,11 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.dialect.Conventions;
-import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.pgwire.session.SessionSettings;
 import io.tidewater.query.system.SearchPath;
+import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceRole;
@@ -84,8 +84,7 @@ final class SessionConventions {
                     SearchPath.parse(
                             settings.get(Convention.SEARCH_PATH.setting()),
                             SourceRole.of(followed, role),
-                            SourceEncoding.named(SourceServer.of(followed).encoding())
-                                    .nameLength()),
+                            SourceIdentifiers.rulesOf(SourceServer.of(followed))),
                     generation);
         }
         return meaning;

@@ -114,7 +114,14 @@ final class StatementScope {
                 }
             }
             case "tidewater_sizes" -> new CatalogRows(namespace, grants, searchPath()).fillSizes(snapshot(), rows);
-            default -> new CatalogRows(namespace, grants, searchPath()).fill(table.name(), rows);
+            default -> {
+                var catalog = new CatalogRows(namespace, grants, searchPath());
+                if (DumpWarnings.isDump(client)) {
+                    catalog.fillForDump(table.name(), rows);
+                } else {
+                    catalog.fill(table.name(), rows);
+                }
+            }
         }
         return rows;
     }

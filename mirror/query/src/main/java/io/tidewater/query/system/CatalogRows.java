@@ -1,6 +1,8 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
@@ -23,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,6 +61,7 @@ public final class CatalogRows {
     private final List<TableSchema> tables;
     private final List<TableSchema> feeds;
     private final List<SourceView> views;
+    private final Supplier<KeyNames> keyNames;
 
     public CatalogRows(RelationNamespace namespace, Grants grants, SearchPath path) {
         this.namespace = namespace;
@@ -71,6 +75,17 @@ public final class CatalogRows {
         views = namespace.views().all().stream()
                 .filter(view -> namespace.views().isGranted(view, grants))
                 .toList();
+        keyNames = Suppliers.memoize(() -> new KeyNames(
+                tables, views, SourceIdentifiers.rulesOf(namespace.server()).length()));
+    }
+
+    /** The same as {@link #fill}, without what no dump could restore and yet others should see. */
+    public void fillForDump(String table, SystemRows out) {
+        if (table.equals("pg_constraint")) {
+            addConstraints(true, out);
+        } else {
+            fill(table, out);
+        }
     }
 
     /** Adds the rows of the named table, if it has any. */
@@ -94,10 +109,7 @@ public final class CatalogRows {
             case "pg_range" -> TypeRows.addRanges(out);
             case "pg_enum" -> types().addLabels(out);
             case "pg_index" -> keyed().forEach(keyed -> addIndex(keyed, out));
-            case "pg_constraint" -> {
-                keyed().forEach(keyed -> addConstraint(keyed, out));
-                foreignKeys().addConstraints(out);
-            }
+            case "pg_constraint" -> addConstraints(false, out);
             case "tidewater_foreign_key_columns" -> foreignKeys().addColumns(out);
             case "pg_description" -> addComments(out);
             case "tidewater_view_queries" ->
@@ -217,7 +229,7 @@ public final class CatalogRows {
         }
     }
 
-    /** A sentence for each view or column that the user is granted, and that no dump could restore. */
+    /** A sentence for each view, column or foreign key that the user is granted, and that no dump could restore. */
     public List<String> leftOutOfDumps() {
         Stream<String> ofViews = new ViewDependencies(tables, views)
                 .unrestorable().stream()
@@ -233,7 +245,8 @@ public final class CatalogRows {
                                 .map(column -> new QualifiedName(table.namespace(), table.name()).printed() + "."
                                         + Quoting.identifierIfNeeded(column.name())))
                 .map("dumps leave out the generated column %s, since the mirror lacks its expression"::formatted);
-        return Stream.concat(ofViews, ofColumns).toList();
+        return Streams.concat(ofViews, ofColumns, foreignKeys().leftOutOfDumps())
+                .toList();
     }
 
     /** The bytes of each table's target files. */
@@ -279,7 +292,7 @@ public final class CatalogRows {
     }
 
     private ForeignKeyRows foreignKeys() {
-        return new ForeignKeyRows(namespace, tables, path);
+        return new ForeignKeyRows(namespace, tables, path, keyNames);
     }
 
     private void addComments(SystemRows out) {
@@ -340,7 +353,7 @@ public final class CatalogRows {
                 entries.add(new Entry(
                         Part.INDEX.oid(table),
                         schema,
-                        keyName(table),
+                        keyNames.get().of(table),
                         'i',
                         false,
                         attributes(table.keyColumns(), false)));
@@ -426,21 +439,26 @@ public final class CatalogRows {
                 .with("indoption", zeros);
     }
 
-    private static void addConstraint(TableSchema table, SystemRows out) {
+    private void addConstraints(boolean forDump, SystemRows out) {
+        keyed().forEach(keyed -> addConstraint(keyed, out));
+        foreignKeys().addConstraints(forDump, out);
+    }
+
+    private void addConstraint(TableSchema table, SystemRows out) {
         out.add()
                 .with("oid", Part.CONSTRAINT.oid(table))
-                .with("conname", keyName(table))
+                .with("conname", keyNames.get().of(table))
                 .with("connamespace", schemaOid(table.namespace()))
                 .with("conrelid", Part.TABLE.oid(table))
                 .with("conindid", Part.INDEX.oid(table))
                 .with("conkey", numbers(table, table.keyColumnIds()));
     }
 
-    private static void addKeyColumns(TableSchema table, SystemRows out) {
+    private void addKeyColumns(TableSchema table, SystemRows out) {
         String columns = ForeignKeyRows.list(names(table, table.keyColumnIds()));
         String index = "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
                 .formatted(
-                        Quoting.identifierIfNeeded(keyName(table)),
+                        Quoting.identifierIfNeeded(keyNames.get().of(table)),
                         Quoting.identifierIfNeeded(table.namespace()),
                         Quoting.identifierIfNeeded(table.name()),
                         columns);
@@ -449,7 +467,7 @@ public final class CatalogRows {
             out.add()
                     .with("schema_name", table.namespace())
                     .with("table_name", table.name())
-                    .with("key_name", keyName(table))
+                    .with("key_name", keyNames.get().of(table))
                     .with("index_oid", Part.INDEX.oid(table))
                     .with("constraint_oid", Part.CONSTRAINT.oid(table))
                     .with("ordinal", ++ordinal)
@@ -475,9 +493,5 @@ public final class CatalogRows {
         return ids.stream()
                 .map(id -> Objects.requireNonNull(columns.get(id)).name())
                 .toList();
-    }
-
-    static String keyName(TableSchema table) {
-        return table.name() + "_pkey";
     }
 }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,14 +24,21 @@ final class ForeignKeyRows {
     private static final Map<Character, String> ACTIONS =
             Map.of('a', "NO ACTION", 'r', "RESTRICT", 'c', "CASCADE", 'n', "SET NULL", 'd', "SET DEFAULT");
 
-    private record Link(long oid, TableSchema from, ForeignKey key, TableSchema to) {}
+    private record Link(long oid, TableSchema from, ForeignKey key, TableSchema to) {
+        boolean isToPrimaryKey() {
+            return Set.copyOf(to.keyColumnIds()).equals(Set.copyOf(key.targetColumnIds()));
+        }
+    }
 
     private final List<Link> links = new ArrayList<>();
     private final RelationNamespace namespace;
     private final SearchPath path;
+    private final Supplier<KeyNames> keyNames;
 
     /** A key with an end outside these tables, or on a column that is not mirrored, is left out. */
-    ForeignKeyRows(RelationNamespace namespace, List<TableSchema> tables, SearchPath path) {
+    ForeignKeyRows(
+            RelationNamespace namespace, List<TableSchema> tables, SearchPath path, Supplier<KeyNames> keyNames) {
+        this.keyNames = keyNames;
         this.namespace = namespace;
         this.path = path;
         Set<Integer> ids = new HashSet<>(tables.stream().map(TableSchema::id).toList());
@@ -60,8 +68,21 @@ final class ForeignKeyRows {
                 .collect(Collectors.toSet());
     }
 
-    void addConstraints(SystemRows out) {
+    /** A sentence for each key that needs a unique index which is not mirrored. */
+    Stream<String> leftOutOfDumps() {
+        return links.stream()
+                .filter(link -> !link.isToPrimaryKey())
+                .map(link -> "dumps leave out the foreign key %s of %s, since they lack its unique index"
+                        .formatted(
+                                Quoting.identifierIfNeeded(link.key.name()),
+                                new QualifiedName(link.from.namespace(), link.from.name()).printed()));
+    }
+
+    void addConstraints(boolean forDump, SystemRows out) {
         for (Link link : links) {
+            if (forDump && !link.isToPrimaryKey()) {
+                continue;
+            }
             ForeignKey key = link.key;
             out.add()
                     .with("oid", link.oid)
@@ -88,7 +109,7 @@ final class ForeignKeyRows {
             ForeignKey key = link.key;
             List<String> columns = CatalogRows.names(link.from, key.columnIds());
             List<String> targets = CatalogRows.names(link.to, key.targetColumnIds());
-            boolean toPrimaryKey = Set.copyOf(link.to.keyColumnIds()).equals(Set.copyOf(key.targetColumnIds()));
+            boolean toPrimaryKey = link.isToPrimaryKey();
             for (int i = 0; i < columns.size(); i++) {
                 out.add()
                         .with("schema_name", link.from.namespace())
@@ -99,7 +120,7 @@ final class ForeignKeyRows {
                         .with("column_name", columns.get(i))
                         .with("target_schema", link.to.namespace())
                         .with("target_table", link.to.name())
-                        .with("target_key", toPrimaryKey ? CatalogRows.keyName(link.to) : null)
+                        .with("target_key", toPrimaryKey ? keyNames.get().of(link.to) : null)
                         .with("target_column", targets.get(i))
                         .with(
                                 "target_ordinal",

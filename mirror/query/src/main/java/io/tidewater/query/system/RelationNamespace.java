@@ -12,6 +12,7 @@ import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.Convention;
+import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Attributes;
@@ -101,6 +102,11 @@ public final class RelationNamespace {
         @Override
         public SourceEncoding sourceEncoding() {
             return SourceEncoding.named(namespace.server().encoding());
+        }
+
+        @Override
+        public NameRules nameRules() {
+            return SourceIdentifiers.rulesOf(namespace.server());
         }
 
         @Override

@@ -1,8 +1,7 @@
 package io.tidewater.query.system;
 
-import com.google.common.base.Ascii;
 import io.tidewater.pgwire.session.Convention;
-import io.tidewater.pgwire.sql.NameLength;
+import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.table.schema.SourceRole;
 import java.util.List;
 import java.util.Set;
@@ -21,16 +20,17 @@ public record SearchPath(List<String> named, SourceRole role) {
     private static final Pattern ITEM = Pattern.compile("\"(?:[^\"]|\"\")++\"|\"\"|[^,\\s]+");
 
     /** Reads the {@code search_path} setting. Its items are not SQL: without quotes, one may hold any punctuation. */
-    public static SearchPath parse(String setting, SourceRole role, NameLength names) {
+    public static SearchPath parse(String setting, SourceRole role, NameRules names) {
         return new SearchPath(
                 ITEM.matcher(setting)
                         .results()
                         .map(item -> item.group().matches("\".*\"")
-                                ? item.group()
-                                        .substring(1, item.group().length() - 1)
-                                        .replace("\"\"", "\"")
-                                : Ascii.toLowerCase(item.group()))
-                        .map(names::cut)
+                                ? names.read(
+                                        item.group()
+                                                .substring(1, item.group().length() - 1)
+                                                .replace("\"\"", "\""),
+                                        true)
+                                : names.read(item.group(), false))
                         .toList(),
                 role);
     }
