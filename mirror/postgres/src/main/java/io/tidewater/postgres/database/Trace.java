@@ -55,12 +55,12 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
     /** Writes a word that no copy of this server has so far, and which only its standbys get. */
     public static String leaveProbe(Link link) {
         String probe = Environment.SYSTEM.newId().toString();
-        add(link, "probe", probe);
+        link.update("SELECT @mirror@.keep('probe', to_jsonb(?::text))", probe);
         return probe;
     }
 
     public static boolean hasProbe(Link link, String probe) {
-        return link.one("SELECT coalesce(@mirror@.history() ->> 'probe', '')", row -> row.getString(1))
+        return link.one("SELECT @mirror@.probe() #>> '{}'", row -> row.getString(1))
                 .equals(probe);
     }
 

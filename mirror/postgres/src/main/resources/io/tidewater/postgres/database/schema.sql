@@ -21,6 +21,7 @@ FROM
     ARRAY[
       'settings',
       'history',
+      'probe',
       'triggers_as_installed',
       'former_notes',
       'aliases',
