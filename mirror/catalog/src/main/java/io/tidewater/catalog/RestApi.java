@@ -1,4 +1,5 @@
 package io.tidewater.catalog;
+import io.tidewater.table.schema.AwaitedNames;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -169,7 +170,7 @@ final class RestApi {
     private Map<String, ?> load(
             HttpExchange exchange, Reader reader, Client client, MirrorState state, String namespace, String name) {
         Relation relation = Relation.named(state, namespace, name)
-                .orElseThrow(() -> new Refusal(
+                .orElseThrow(() -> AwaitedNames.of(state.database()).contains(namespace, name) ? beingCopied(name) : new Refusal(
                         HttpURLConnection.HTTP_NOT_FOUND,
                         "NoSuchTableException",
                         "There is no table %s.%s at position %d."
@@ -183,10 +184,7 @@ final class RestApi {
         }
         if (state.table(relation.tableId()).copying()
                 || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
-            throw new Refusal(
-                    HttpURLConnection.HTTP_BAD_REQUEST,
-                    "TableIsBeingCopied",
-                    name + " is still being copied. Try again later.");
+            throw beingCopied(name);
         }
         var pinned = new Pinned(
                 state.version().value(),
@@ -200,6 +198,10 @@ final class RestApi {
                 new RawValue(TableMetadataParser.toJson(table.metadata())),
                 "config",
                 fileSettings(exchange, connections.accessKey(reader, client, pinned)));
+    }
+
+    private static Refusal beingCopied(String name) {
+        return new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "TableIsBeingCopied", name + " is still being copied. Try again later.");
     }
 
     private static Map<String, String> fileSettings(HttpExchange exchange, String accessKey) {

@@ -1,4 +1,7 @@
 package io.tidewater.postgres;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.table.schema.AwaitedNames;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +50,31 @@ class ForgeryAcrossACrashTest {
         id = MirrorRig.table(rig.assertMirrored(), "t").id();
         forge();
         assertIsKept();
+    }
+
+    @Test
+    void aNameThatWasTakenBeforeItIsAwaitedUntilItsRelationIsDescribed() throws Exception {
+        rig.sql("CREATE SCHEMA old; CREATE TABLE old.moved (id int)");
+        rig.startCapture();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql(
+                "CREATE SCHEMA v2; CREATE TABLE v2.t AS SELECT 2 AS id; CREATE VIEW v2.w AS TABLE t",
+                "ALTER TABLE t RENAME TO u",
+                "ALTER SCHEMA old RENAME TO new");
+        rig.tick();
+        long taken = rig.endOfLog();
+        crashAndResume();
+        Eventually.until("all are described", () -> rig.settled().tables().size() == 3);
+
+        AwaitedNames then = AwaitedNames.of(rig.at(taken).database());
+        assertThat(List.of("v2.t", "v2.t$changes", "v2.w", "public.u", "new.moved"))
+                .allMatch(name -> then.contains(name.substring(0, name.indexOf('.')), name.substring(name.indexOf('.') + 1)));
+        assertThat(then.hasSchema("v2")).isTrue();
+        Eventually.until(
+                "none is awaited",
+                () -> AwaitedNames.of(rig.settled().database()).names().equals(Attributes.NONE));
+        rig.assertMirrored();
     }
 
     @Test

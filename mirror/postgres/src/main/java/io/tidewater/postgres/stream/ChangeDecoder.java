@@ -226,7 +226,10 @@ public final class ChangeDecoder {
                 }
             }
             case Notice.Hiding hiding -> doubtful.hide(hiding);
-            case Notice.Listed _ -> listed = true;
+            case Notice.Listed _ -> {
+ listed = true;
+ doubtful.listed();
+ }
             case Notice.Tick _ -> {}
         }
     }

@@ -1,4 +1,6 @@
 package io.tidewater.postgres.stream;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AwaitedNames;
 
 import com.google.common.primitives.UnsignedInteger;
 import io.tidewater.postgres.facts.Facts;
@@ -12,7 +14,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /**
- * Acts on notices whose receipts are lost. Such a one may be forged, so nothing that it says enters the mirror. It may
+ * Acts on notices whose receipts are lost. Such a one may be forged, so nothing that it says is served. It may
  * be genuine, so what it names is not served until it has been read from the source again.
  */
 final class DoubtfulNotices {
@@ -64,11 +66,25 @@ final class DoubtfulNotices {
     private void describe(Notice.Described notice) {
         Optional<SourceTable> known =
                 catalog.find(notice.oid()).map(MirroredTable::source).filter(table -> table.oid() == notice.oid());
+        notice.table()
+                .filter(now -> known.filter(now::hasNameOf).isEmpty())
+                .ifPresent(now -> await(now.namespace(), now.name()));
         if (known.isEmpty()) {
             ask(notice.oid(), announce);
         } else if (!known.equals(notice.table())) {
             copyAgain(notice.oid());
         }
+    }
+
+    /** The fresh description comes only after the rest of the unread log. */
+    private void await(String namespace, String name) {
+        catalog.learn(new Notice.Learned(
+                AwaitedNames.TOPIC, AwaitedNames.of(catalog.database()).with(namespace, name).names()));
+    }
+
+    /** Every table and view has been described since the receipts were lost. */
+    void listed() {
+        catalog.learn(new Notice.Learned(AwaitedNames.TOPIC, Attributes.NONE));
     }
 
     private void copyAgain(long oid) {
@@ -81,6 +97,7 @@ final class DoubtfulNotices {
                 .filter(known -> !notice.heading().equals(Optional.of(known.heading()))
                         || !(notice.keepsDefinition() || notice.definition().equals(known.definition())))
                 .ifPresent(catalog::doubt);
+        notice.heading().ifPresent(now -> await(now.namespace(), now.name()));
         ask(notice.oid(), facts::doubtView);
     }
 

@@ -1,4 +1,5 @@
 package io.tidewater.query.system;
+import io.tidewater.table.schema.AwaitedNames;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Catalog;
@@ -45,6 +46,7 @@ public final class RelationNamespace {
     private final Attributes database;
     private final MirroredViews views;
     private final SourceNames sourceNames;
+    private final AwaitedNames awaited;
     private final Collations collations;
     private final SourceServer server;
     private final Supplier<Set<QualifiedName>> types;
@@ -167,6 +169,7 @@ public final class RelationNamespace {
         types = Suppliers.memoize(() ->
                 new TypeRows(tables, List.copyOf(views.all()), new Domains(database, tables, views.all())).names());
         sourceNames = SourceNames.of(database);
+        awaited = AwaitedNames.of(database);
         server = SourceServer.of(database);
         collations = CollationAttributes.of(database);
         // Tables come last, so that one whose own name ends in $changes hides the feed and not the reverse.
@@ -277,6 +280,7 @@ public final class RelationNamespace {
                     var qualified = new QualifiedName(schema, name);
                     return isMirrored(qualified)
                             || sourceNames.hasRelation(schema, name)
+                            || awaited.contains(schema, name)
                             || (showsSystemSchema(schema, path) && system(qualified) != null);
                 })
                 .findFirst();
@@ -285,6 +289,7 @@ public final class RelationNamespace {
     /** Whether a schema on the path exists. */
     public boolean hasSchema(String name, SearchPath path) {
         return sourceNames.hasSchema(name)
+                || awaited.hasSchema(name)
                 || (name.equals("public") && sourceNames.unmirrored().isEmpty())
                 || (SystemSchema.SCHEMAS.contains(name) && showsSystemSchema(name, path))
                 || tables.stream().anyMatch(table -> table.namespace().equals(name))
@@ -307,6 +312,12 @@ public final class RelationNamespace {
             return view;
         }
         Relation system = system(name);
+        if (system == null && awaited.contains(name.schema(), name.name())) {
+            throw new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "relation \"%s.%s\" is about to be read from the source".formatted(name.schema(), name.name()))
+                    .withHint("Try again once capture has caught up.");
+        }
         if (sourceNames.hasRelation(name.schema(), name.name())
                 && (system == null || name.schema().equals(SystemSchema.OWN))) {
             throw new PgException(
