@@ -78,6 +78,10 @@ final class Lanes implements AutoCloseable {
         try {
             Link replication = connectForReplication();
             requireHistory(replication);
+            this.finder = descent == null
+                    ? TemporarySlot.copyOf(replication, replication.named("@mirror@"))
+                    : TemporarySlot.create(replication);
+            // Making the slot has waited for the primary's log, so this rarely waits any longer.
             if (descent != null
                     && !UNTIL_REPLAYED.poll(
                             Environment.SYSTEM,
@@ -85,9 +89,6 @@ final class Lanes implements AutoCloseable {
                             Boolean::booleanValue)) {
                 throw new UserError("It does not get what the primary writes.");
             }
-            this.finder = descent == null
-                    ? TemporarySlot.copyOf(replication, replication.named("@mirror@"))
-                    : TemporarySlot.create(replication);
             this.start = finder.confirmed();
             this.found = start;
             for (int i = 0; i < count; i++) {
