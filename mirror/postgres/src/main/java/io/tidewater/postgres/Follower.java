@@ -140,7 +140,8 @@ final class Follower implements AutoCloseable {
                 new StreamedTransactions(database, context.self().dataDir(), catalog, mirrorWriter, changes, lookAhead);
         this.lastCommit = start.from();
         this.catalogKey = continued.map(Bookmark::catalog).orElse("");
-        this.savedRevision = continued.isPresent() ? catalog.revision() : -1;
+        // A catalog of version 0.2.0 is whole only with its own bookmark, so no other may name it.
+        this.savedRevision = continued.filter(last -> last.copiedThrough() == 0).isPresent() ? catalog.revision() : -1;
         this.complete = continued.filter(Bookmark::complete).isPresent();
         this.stage = continued.isPresent()
                 ? Stage.REPLAYING

@@ -1,9 +1,15 @@
 package io.tidewater.postgres;
+import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.log.Entry;
+import io.tidewater.log.Chain;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import io.tidewater.base.Environment;
@@ -157,6 +163,52 @@ class UpgradeTest extends OnEachVersion {
         assertThat(Grants.restriction(MirrorRig.table(rig.published(), "t"))).contains("row security");
     }
 
+    /** That release noted in the bookmark which tables were copied. */
+    @Test
+    void aSecondResumeAfterTheSecondReleaseCopiesNothing() throws IOException, SQLException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        Eventually.until("a resume would have nothing new to say", () -> {
+            String before = newestBookmark().catalog();
+            rig.caughtUp();
+            return before.equals(newestBookmark().catalog());
+        });
+        int id = ids().getFirst();
+        rig.stopCapture();
+        editCatalog(catalog -> catalog.remove("pending"));
+        Chain metalog = Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
+        Entry head = metalog.head().orElseThrow();
+        MetalogEntry last = MetalogEntry.decode(head.payload());
+        ObjectNode token = Json.MAPPER.valueToTree(newestBookmark());
+        String old = Json.text(token.put("copied_through", id));
+        var entry = new MetalogEntry(
+                last.through(),
+                last.head(),
+                last.served(),
+                last.cursor().map(it -> new SourceCursor(it.identity(), it.position(), it.historyHash(), old)),
+                last.totalRows(),
+                List.of(),
+                List.of(),
+                List.of());
+        assertThat(metalog.takeOver(Optional.of(head), head.epoch().next(), entry.encode())).isPresent();
+
+        try (Connection holder = rig.connect()) { // So that no description follows the backlog.
+            holder.createStatement().execute("BEGIN; LOCK t IN SHARE MODE");
+            rig.startCapture();
+            rig.caughtUp();
+            rig.stopCapture();
+        }
+        rig.startCapture();
+
+        Eventually.until("capture serves", () -> rig.report().serving());
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
+    }
+
+    private Bookmark newestBookmark() {
+        return Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow());
+    }
+
     /** In one transaction, so that the slot finds a publication at every place in the log. */
     private void replaceWith(String release) throws IOException {
         Database database = Database.of(rig.config());
@@ -178,11 +230,14 @@ class UpgradeTest extends OnEachVersion {
 
     /** No release stored them, and they would tell that a table has just left the publication. */
     private void forgetTies() throws IOException {
-        String key = Bookmark.of(Bookmark.newestCursor(rig.config(), rig.store).orElseThrow())
-                .catalog();
-        JsonNode catalog = Json.MAPPER.valueToTree(
+        editCatalog(catalog -> catalog.findParents("ties").forEach(table -> ((ObjectNode) table).remove("ties")));
+    }
+
+    private void editCatalog(Consumer<ObjectNode> edit) throws IOException {
+        String key = newestBookmark().catalog();
+        ObjectNode catalog = Json.MAPPER.valueToTree(
                 new CatalogStore(Environment.SYSTEM, rig.store).load(key).orElseThrow());
-        catalog.findParents("ties").forEach(table -> ((ObjectNode) table).remove("ties"));
+        edit.accept(catalog);
         var bytes = new ByteArrayOutputStream();
         try (var out = new GZIPOutputStream(bytes)) {
             out.write(Json.bytes(catalog));
