@@ -110,7 +110,7 @@ final class Follower implements AutoCloseable {
         this.lessons = lessons;
         this.catalogs = catalogs;
         this.mirrorWriter = mirrorWriter;
-        this.database = Database.of(context.config()).on(start.server());
+        this.database = start.database();
         this.lineage = start.lineage();
         this.standbys = new Standbys(database);
         this.receipts = new Receipts(database);

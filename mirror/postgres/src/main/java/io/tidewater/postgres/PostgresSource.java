@@ -210,14 +210,14 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (mayBeRestored) {
             witnesses.await();
         }
+        Database installed = database.on(server).asInstalled(link);
         long run = context.environment().newId().getLeastSignificantBits();
         Optional<String> recovery = stored.isEmpty()
                 ? Optional.of("the store has lost capture's catalog")
                 : cursor.flatMap(it -> whyLost(link, identity, it));
         if (published.isPresent() && recovery.isEmpty()) {
             Bookmark last = published.get();
-            return new Start(
-                    server,
+            return new Start(server, installed,
                     identity,
                     last.history(),
                     run,
@@ -236,8 +236,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
         // Once the slot is gone, nothing proves that the bucket has not been restored.
         boolean mayHaveForgotten = recovery.isPresent() || succeedsLostStore || highest.value() > 0;
-        return new Start(
-                server,
+        return new Start(server, installed,
                 identity,
                 context.environment().newId().getLeastSignificantBits(),
                 run,

@@ -1,4 +1,5 @@
 package io.tidewater.postgres;
+import io.tidewater.postgres.database.Database;
 
 import io.tidewater.postgres.database.Server;
 import io.tidewater.postgres.tables.Catalog;
@@ -10,6 +11,7 @@ import java.util.Optional;
  * Where a {@link Follower} begins.
  *
  * @param server the only one from which it reads
+ * @param database on that server
  * @param from the place in the log from which it reads
  * @param published the last commit in the metalog, of this history or of one that was lost
  * @param recovery why the published tables cannot be continued, if they cannot
@@ -17,6 +19,7 @@ import java.util.Optional;
  */
 record Start(
         Server server,
+        Database database,
         String identity,
         long history,
         long run,

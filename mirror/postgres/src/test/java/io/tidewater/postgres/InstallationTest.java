@@ -21,6 +21,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What Tidewater does to the database. */
 class InstallationTest extends OnEachVersion {
+    @Test
+    void aNewClusterKeyLosesNoUnreadDdl() throws IOException {
+        rig.sql("CREATE TABLE t AS SELECT 1 AS id");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        rig.stopCapture();
+        rig.changeClusterKey();
+        rig.sql("ALTER TABLE t RENAME TO u");
+        long renamed = rig.endOfLog();
+        rig.startCapture();
+
+        rig.assertMirrored();
+        assertThat(MirrorRig.table(rig.at(renamed), "u").id()).isEqualTo(id);
+        rig.sql("ALTER TABLE u ADD n int DEFAULT 2");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "u").id()).isEqualTo(id);
+    }
+
     private static final String FOOTPRINT = """
             SELECT nspname::text FROM pg_namespace WHERE nspname !~ '^pg_' UNION ALL SELECT pubname FROM pg_publication
             UNION ALL SELECT evtname FROM pg_event_trigger UNION ALL SELECT tgname FROM pg_trigger WHERE NOT tgisinternal

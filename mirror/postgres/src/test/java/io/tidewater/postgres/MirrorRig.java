@@ -1,4 +1,5 @@
 package io.tidewater.postgres;
+import io.tidewater.base.Secret;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +94,12 @@ final class MirrorRig implements AutoCloseable {
 
     void set(String name, String value) {
         config = config.withSettings(Map.of(name, value));
+    }
+
+    void changeClusterKey() {
+        Map<Secret, String> secrets = new HashMap<>(config.secrets());
+        secrets.put(Secret.CLUSTER_KEY, Secret.generate());
+        config = config.withSecrets(secrets);
     }
 
     void addNode(NodeSpec other) {

@@ -19,6 +19,7 @@ import org.postgresql.util.PSQLState;
  * The mirrored database.
  *
  * @param name of this mirror's schema, publication and replication slot there
+ * @param messagePrefix of notices. A database keeps the one that it was installed with, though the cluster's key changes.
  * @param server the only one that connections may reach, if they must all see one history
  */
 public record Database(SourceUrl url, String name, String messagePrefix, Optional<Server> server) {
@@ -54,6 +55,11 @@ public record Database(SourceUrl url, String name, String messagePrefix, Optiona
     /** Its connections fail once that server has restarted, or its address leads to another. */
     public Database on(Server primary) {
         return new Database(url, name, messagePrefix, Optional.of(primary));
+    }
+
+    /** With the prefix that the installed functions write. */
+    public Database asInstalled(Link link) {
+        return new Database(url, name, link.one("SELECT coalesce(@mirror@.message_prefix(), ?)", row -> row.getString(1), messagePrefix), server);
     }
 
     Database only(String host) {

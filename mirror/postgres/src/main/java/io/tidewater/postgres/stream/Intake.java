@@ -28,11 +28,11 @@ final class Intake {
     private final Optional<ServerEncoding> encoding;
 
     /** @param encoding empty if the database has UTF-8 */
-    Intake(ClusterConfig config, MessageQueue queue, Optional<ServerEncoding> encoding) {
+    Intake(ClusterConfig config, Database database, MessageQueue queue, Optional<ServerEncoding> encoding) {
         this.encoding = encoding;
         this.queue = queue;
         this.maxBytes = RowLimit.messageBytes(config);
-        this.ownPrefix = Database.of(config).messagePrefix().getBytes(UTF_8);
+        this.ownPrefix = database.messagePrefix().getBytes(UTF_8);
     }
 
     /**

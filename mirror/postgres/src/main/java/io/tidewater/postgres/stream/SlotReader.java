@@ -135,7 +135,7 @@ public final class SlotReader implements AutoCloseable {
         try (Link control = links.connect()) {
             Optional<ServerEncoding> encoding = ServerEncoding.of(control);
             binary &= encoding.isEmpty(); // Only a value's type would tell whether its binary form holds text.
-            var intake = new Intake(config, queue, encoding);
+            var intake = new Intake(config, database, queue, encoding);
             while (true) {
                 if (isFarBehind(control)) {
                     catchUp(control, intake);

@@ -40,10 +40,10 @@ BEGIN
   RETURN (SELECT prefix FROM @mirror@.secret JOIN pg_database d ON d.oid = database WHERE datname = current_database());
 END $$;
 
--- Refreshing the view keeps its row.
+-- A prefix is never replaced, since the unread log has it. Refreshing the view keeps its row.
 CREATE OR REPLACE FUNCTION @mirror@.keep_prefix (wanted text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF @mirror@.message_prefix() = wanted THEN RETURN; END IF;
+  IF @mirror@.message_prefix() IS NOT NULL THEN RETURN; END IF;
   PERFORM set_config('@mirror@.prefix', wanted, true);
   DROP MATERIALIZED VIEW IF EXISTS @mirror@.secret;
   CREATE MATERIALIZED VIEW @mirror@.secret AS
