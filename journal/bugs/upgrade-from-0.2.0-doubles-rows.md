@@ -8,4 +8,4 @@
 
 **Fix.** The first commit after such a bookmark stores the catalog anew.
 
-**Test.** `UpgradeTest.aSecondResumeAfterTheSecondReleaseCopiesNothing`. The fix has no cost.
+**Test.** `UpgradeTest.noNewBookmarkNamesACatalogOfTheSecondRelease`. The fix has no cost.

@@ -1,5 +1,4 @@
 package io.tidewater.catalog;
-import io.tidewater.table.schema.AwaitedNames;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import io.tidewater.base.Json;
 import io.tidewater.catalog.Readers.Reader;
 import io.tidewater.catalog.Versions.Pinned;
+import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
@@ -170,14 +170,16 @@ final class RestApi {
     private Map<String, ?> load(
             HttpExchange exchange, Reader reader, Client client, MirrorState state, String namespace, String name) {
         Relation relation = Relation.named(state, namespace, name)
-                .orElseThrow(() -> AwaitedNames.of(state.database()).contains(namespace, name) ? beingCopied(name) : new Refusal(
-                        HttpURLConnection.HTTP_NOT_FOUND,
-                        "NoSuchTableException",
-                        "There is no table %s.%s at position %d."
-                                .formatted(
-                                        namespace,
-                                        name,
-                                        state.applied().position().value())));
+                .orElseThrow(() -> AwaitedNames.of(state.database()).contains(namespace, name)
+                        ? beingCopied(name)
+                        : new Refusal(
+                                HttpURLConnection.HTTP_NOT_FOUND,
+                                "NoSuchTableException",
+                                "There is no table %s.%s at position %d."
+                                        .formatted(
+                                                namespace,
+                                                name,
+                                                state.applied().position().value())));
         if (!reader.grants().covers(state.table(relation.tableId()).schema(), relation.feed())) {
             throw new Refusal(
                     HttpURLConnection.HTTP_FORBIDDEN, "ForbiddenException", "This user may not read " + name + ".");
@@ -201,7 +203,10 @@ final class RestApi {
     }
 
     private static Refusal beingCopied(String name) {
-        return new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "TableIsBeingCopied", name + " is still being copied. Try again later.");
+        return new Refusal(
+                HttpURLConnection.HTTP_BAD_REQUEST,
+                "TableIsBeingCopied",
+                name + " is still being copied. Try again later.");
     }
 
     private static Map<String, String> fileSettings(HttpExchange exchange, String accessKey) {

@@ -217,7 +217,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 : cursor.flatMap(it -> whyLost(link, identity, it));
         if (published.isPresent() && recovery.isEmpty()) {
             Bookmark last = published.get();
-            return new Start(server, installed,
+            return new Start(
+                    server,
+                    installed,
                     identity,
                     last.history(),
                     run,
@@ -236,7 +238,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
         // Once the slot is gone, nothing proves that the bucket has not been restored.
         boolean mayHaveForgotten = recovery.isPresent() || succeedsLostStore || highest.value() > 0;
-        return new Start(server, installed,
+        return new Start(
+                server,
+                installed,
                 identity,
                 context.environment().newId().getLeastSignificantBits(),
                 run,

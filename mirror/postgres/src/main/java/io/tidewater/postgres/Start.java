@@ -1,6 +1,6 @@
 package io.tidewater.postgres;
-import io.tidewater.postgres.database.Database;
 
+import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Server;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.table.schema.Attributes;

@@ -1,7 +1,4 @@
 package io.tidewater.postgres;
-import io.tidewater.testkit.Eventually;
-import io.tidewater.table.schema.AwaitedNames;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,9 +9,12 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,7 +69,8 @@ class ForgeryAcrossACrashTest {
 
         AwaitedNames then = AwaitedNames.of(rig.at(taken).database());
         assertThat(List.of("v2.t", "v2.t$changes", "v2.w", "public.u", "new.moved"))
-                .allMatch(name -> then.contains(name.substring(0, name.indexOf('.')), name.substring(name.indexOf('.') + 1)));
+                .allMatch(name ->
+                        then.contains(name.substring(0, name.indexOf('.')), name.substring(name.indexOf('.') + 1)));
         assertThat(then.hasSchema("v2")).isTrue();
         Eventually.until(
                 "none is awaited",

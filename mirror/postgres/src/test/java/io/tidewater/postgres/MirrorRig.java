@@ -1,5 +1,4 @@
 package io.tidewater.postgres;
-import io.tidewater.base.Secret;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
 import io.tidewater.base.Role;
+import io.tidewater.base.Secret;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;

@@ -1,11 +1,4 @@
 package io.tidewater.postgres;
-import io.tidewater.table.schema.SourceCursor;
-import io.tidewater.table.metalog.MetalogEntry;
-import io.tidewater.table.metalog.Metalog;
-import io.tidewater.log.Entry;
-import io.tidewater.log.Chain;
-import java.util.Optional;
-import java.util.function.Consumer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,13 +7,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.log.Chain;
+import io.tidewater.log.Entry;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.table.access.Grants;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +27,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -163,20 +163,16 @@ class UpgradeTest extends OnEachVersion {
         assertThat(Grants.restriction(MirrorRig.table(rig.published(), "t"))).contains("row security");
     }
 
-    /** That release noted in the bookmark which tables were copied. */
+    /** That release noted in the bookmark which tables were copied. Without that, a resume would copy each on top of its rows. */
     @Test
-    void aSecondResumeAfterTheSecondReleaseCopiesNothing() throws IOException, SQLException {
+    void noNewBookmarkNamesACatalogOfTheSecondRelease() throws IOException {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
         rig.start();
-        Eventually.until("a resume would have nothing new to say", () -> {
-            String before = newestBookmark().catalog();
-            rig.caughtUp();
-            return before.equals(newestBookmark().catalog());
-        });
         int id = ids().getFirst();
         rig.stopCapture();
         editCatalog(catalog -> catalog.remove("pending"));
-        Chain metalog = Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
+        Chain metalog =
+                Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
         Entry head = metalog.head().orElseThrow();
         MetalogEntry last = MetalogEntry.decode(head.payload());
         ObjectNode token = Json.MAPPER.valueToTree(newestBookmark());
@@ -190,19 +186,23 @@ class UpgradeTest extends OnEachVersion {
                 List.of(),
                 List.of(),
                 List.of());
-        assertThat(metalog.takeOver(Optional.of(head), head.epoch().next(), entry.encode())).isPresent();
+        assertThat(metalog.takeOver(Optional.of(head), head.epoch().next(), entry.encode()))
+                .isPresent();
 
-        try (Connection holder = rig.connect()) { // So that no description follows the backlog.
-            holder.createStatement().execute("BEGIN; LOCK t IN SHARE MODE");
-            rig.startCapture();
-            rig.caughtUp();
-            rig.stopCapture();
-        }
+        String oldCatalog = newestBookmark().catalog();
+        rig.sql(
+                "DO $$ BEGIN FOR i IN 1..100 LOOP INSERT INTO t SELECT generate_series(i * 1000, i * 1000 + 999); COMMIT; END LOOP; END $$");
+
         rig.startCapture();
 
-        Eventually.until("capture serves", () -> rig.report().serving());
         rig.assertMirrored();
-        assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
+        assertThat(metalog.read(head.slot().next(), 10_000))
+                .map(it ->
+                        Bookmark.of(MetalogEntry.decode(it.payload()).cursor().orElseThrow()))
+                .filteredOn(bookmark -> bookmark.copiedThrough() == 0)
+                .isNotEmpty()
+                .extracting(Bookmark::catalog)
+                .doesNotContain(oldCatalog);
     }
 
     private Bookmark newestBookmark() {

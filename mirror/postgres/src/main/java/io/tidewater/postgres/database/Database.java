@@ -59,7 +59,11 @@ public record Database(SourceUrl url, String name, String messagePrefix, Optiona
 
     /** With the prefix that the installed functions write. */
     public Database asInstalled(Link link) {
-        return new Database(url, name, link.one("SELECT coalesce(@mirror@.message_prefix(), ?)", row -> row.getString(1), messagePrefix), server);
+        return new Database(
+                url,
+                name,
+                link.one("SELECT coalesce(@mirror@.message_prefix(), ?)", row -> row.getString(1), messagePrefix),
+                server);
     }
 
     Database only(String host) {

@@ -227,9 +227,9 @@ public final class ChangeDecoder {
             }
             case Notice.Hiding hiding -> doubtful.hide(hiding);
             case Notice.Listed _ -> {
- listed = true;
- doubtful.listed();
- }
+                listed = true;
+                doubtful.listed();
+            }
             case Notice.Tick _ -> {}
         }
     }

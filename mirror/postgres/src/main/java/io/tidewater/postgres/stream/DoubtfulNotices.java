@@ -1,6 +1,4 @@
 package io.tidewater.postgres.stream;
-import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.AwaitedNames;
 
 import com.google.common.primitives.UnsignedInteger;
 import io.tidewater.postgres.facts.Facts;
@@ -8,6 +6,8 @@ import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.SourceTable;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceView;
 import java.util.Optional;
@@ -79,7 +79,8 @@ final class DoubtfulNotices {
     /** The fresh description comes only after the rest of the unread log. */
     private void await(String namespace, String name) {
         catalog.learn(new Notice.Learned(
-                AwaitedNames.TOPIC, AwaitedNames.of(catalog.database()).with(namespace, name).names()));
+                AwaitedNames.TOPIC,
+                AwaitedNames.of(catalog.database()).with(namespace, name).names()));
     }
 
     /** Every table and view has been described since the receipts were lost. */

@@ -1,5 +1,4 @@
 package io.tidewater.query.system;
-import io.tidewater.table.schema.AwaitedNames;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Catalog;
@@ -17,6 +16,7 @@ import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.pgwire.sql.TypeName;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceServer;
@@ -315,7 +315,8 @@ public final class RelationNamespace {
         if (system == null && awaited.contains(name.schema(), name.name())) {
             throw new PgException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "relation \"%s.%s\" is about to be read from the source".formatted(name.schema(), name.name()))
+                            "relation \"%s.%s\" is about to be read from the source"
+                                    .formatted(name.schema(), name.name()))
                     .withHint("Try again once capture has caught up.");
         }
         if (sourceNames.hasRelation(name.schema(), name.name())

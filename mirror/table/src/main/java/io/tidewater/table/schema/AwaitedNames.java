@@ -23,7 +23,8 @@ public record AwaitedNames(Attributes names) {
     public boolean contains(String schema, String name) {
         return !names.values().isEmpty()
                 && (names.get(key(schema, name)).isPresent()
-                        || names.get(key(schema, name.replaceFirst("\\$changes$", ""))).isPresent());
+                        || names.get(key(schema, name.replaceFirst("\\$changes$", "")))
+                                .isPresent());
     }
 
     public boolean hasSchema(String schema) {
