@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -398,6 +399,51 @@ class ApplicationWinsTest extends OnEachVersion {
                 old.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
                 rig.sql("ALTER TABLE %s ADD x int".formatted(change.charAt(0)));
                 old.createStatement().execute("ALTER TABLE %s; COMMIT".formatted(change));
+            }
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void ddlUnderAnOldSnapshotWorksWhateverItSeesTwiceOrNotAtAll() throws SQLException {
+        record Overlap(String setup, String meanwhile, String old) {}
+        String parted = "CREATE TABLE p# (id int) PARTITION BY LIST (id); CREATE TABLE q# PARTITION OF p# DEFAULT";
+        String table = "CREATE TABLE t# (id int PRIMARY KEY)";
+        String typed = "CREATE TYPE e# AS ENUM ('a'); CREATE TABLE t# (e e#); CREATE VIEW v# AS TABLE t#";
+        String indexed = table + "; CREATE UNIQUE INDEX i# ON t# (id); ALTER TABLE t# REPLICA IDENTITY USING INDEX i#";
+        List<Overlap> overlaps = List.of(
+                new Overlap(parted, "ALTER TABLE q# RENAME TO r#", "ALTER TABLE p# ADD n int"),
+                new Overlap(parted, "ALTER TABLE p# DETACH PARTITION q#", "ALTER TABLE q# SET UNLOGGED"),
+                new Overlap("SELECT", table, "ALTER TABLE t# SET UNLOGGED"),
+                new Overlap(table, "ALTER TABLE t# RENAME TO u#", "ALTER TABLE u# SET UNLOGGED"),
+                new Overlap(table, "ALTER TABLE t# SET UNLOGGED", "ALTER TABLE t# SET UNLOGGED"),
+                new Overlap(typed, "GRANT SELECT ON v# TO PUBLIC", "ALTER VIEW v# RENAME TO w#"),
+                new Overlap(typed, "ALTER TYPE e# RENAME TO f#", "ALTER TYPE f# RENAME TO g#"),
+                new Overlap(typed, "DROP TABLE t# CASCADE", "ALTER TYPE e# ADD VALUE 'b'"),
+                new Overlap(typed, "DROP TABLE t# CASCADE", "ALTER TYPE e# RENAME TO f#"),
+                new Overlap(
+                        indexed,
+                        "ALTER INDEX i# RENAME TO j#",
+                        "ALTER INDEX j# RENAME TO k#; ALTER TABLE t# ADD n int"),
+                new Overlap(table, "ALTER INDEX t#_pkey RENAME TO j#", "ALTER TABLE t# RENAME CONSTRAINT j# TO k#"),
+                new Overlap(
+                        table,
+                        "DO $$ BEGIN EXECUTE (SELECT format('ALTER TRIGGER %I ON t# RENAME TO g', tgname) FROM pg_trigger WHERE tgrelid = 't#'::regclass); END $$",
+                        "ALTER TABLE t# DISABLE TRIGGER g"),
+                new Overlap(
+                        parted,
+                        "ALTER TABLE p# DETACH PARTITION q#; CREATE TABLE r# PARTITION OF p# DEFAULT PARTITION BY LIST (id)",
+                        "DROP TABLE r#; ALTER TABLE p# ATTACH PARTITION q# DEFAULT"));
+        rig.start();
+        for (Overlap overlap : overlaps) {
+            UnaryOperator<String> own = text -> text.replace("#", Integer.toString(overlaps.indexOf(overlap)));
+            rig.sql(own.apply(overlap.setup()));
+            try (Connection old = rig.connect()) {
+                old.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+                rig.sql(own.apply(overlap.meanwhile()));
+                assertThatCode(() -> old.createStatement().execute(own.apply(overlap.old()) + "; COMMIT"))
+                        .as("%s", overlap)
+                        .doesNotThrowAnyException();
             }
         }
         rig.assertMirrored();

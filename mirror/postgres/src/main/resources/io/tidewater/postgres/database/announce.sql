@@ -43,7 +43,7 @@ SET
   quote_all_identifiers = off AS $$
 DECLARE
   own xid[] := @mirror@.own_transactions();
-  dated boolean := current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+  dated boolean := @mirror@.has_old_snapshot();
 BEGIN
   IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.emit_change(objid, jsonb_build_object('kind', 'schema', 'name', nspname, 'quoted', quote_ident(nspname)))
@@ -63,8 +63,8 @@ BEGIN
   GROUP BY objid HAVING bool_or(is_own);
 END $$;
 
--- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
-CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql
+-- Prepares a table, and returns the notice of its shape. Null if the snapshot is too old to show that.
+CREATE OR REPLACE FUNCTION @mirror@.prepared_notice (root oid) RETURNS json LANGUAGE plpgsql
 SET
   DateStyle = 'ISO'
 SET
@@ -86,18 +86,13 @@ BEGIN
     -- So that a description cannot commit after DDL that locks the table exclusively. Capture sees to any other.
     PERFORM @mirror@.hold(root);
   END IF;
-  -- DDL acts on the newest catalog, but these functions read it as of the transaction's snapshot.
-  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-    PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint));
-    IF @mirror@.changed_since_snapshot(root) THEN
-      PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', root::bigint));
-      RETURN;
-    END IF;
+  IF @mirror@.has_old_snapshot() THEN
+    IF @mirror@.changed_since_snapshot(root) THEN RETURN NULL; END IF;
   END IF;
   PERFORM @mirror@.prepare_table(root, false);
   SELECT @mirror@.describe(root), @mirror@.origin(root) INTO shape, origin;
   leaves := ARRAY(SELECT json_array_elements_text(shape -> 'leaves')::oid);
-  PERFORM @mirror@.emit(json_build_object('kind', 'described', 'oid', root::bigint, 'table', shape, 'origin', origin,
+  RETURN json_build_object('kind', 'described', 'oid', root::bigint, 'table', shape, 'origin', origin,
     'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
     'files', @mirror@.files(leaves),
@@ -106,7 +101,27 @@ BEGIN
     -- Only under an exclusive lock is a table sure to be still empty at the commit.
     'empty_leaves', ARRAY(SELECT relation::bigint FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid()
       AND CASE WHEN mode = 'AccessExclusiveLock' AND relation = ANY (leaves)
-        THEN pg_relation_size(relation) = 0 AND @mirror@.is_published(relation) END)));
+        THEN pg_relation_size(relation) = 0 AND @mirror@.is_published(relation) END));
+END $$;
+
+-- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
+CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE notice json;
+BEGIN
+  IF NOT @mirror@.has_old_snapshot() THEN
+    notice := @mirror@.prepared_notice(root);
+  ELSE
+    PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint));
+    BEGIN
+      notice := @mirror@.prepared_notice(root);
+    EXCEPTION WHEN lock_not_available OR transaction_rollback THEN
+      RAISE;
+    -- It went by a stale row, such as that of a trigger which has another name now. Capture prepares the table and copies it.
+    WHEN OTHERS THEN
+      notice := NULL;
+    END;
+  END IF;
+  PERFORM @mirror@.emit(coalesce(notice, json_build_object('kind', 'rewritten', 'oid', root::bigint)));
 END $$;
 
 -- The types whose values may name an object of these catalogs.
@@ -160,9 +175,9 @@ BEGIN RETURN QUERY
     UNION SELECT i.inhrelid FROM affected JOIN pg_inherits i ON i.inhparent = affected.oid
       JOIN pg_class parent ON parent.oid = i.inhparent AND parent.relkind = 'r')
   SELECT oid FROM (SELECT DISTINCT unnest(ARRAY[oid, coalesce(pg_partition_root(oid), oid)]) AS oid FROM affected
-  -- The last test is null only if the relation is gone. It may also be newer than this transaction's snapshot.
-  WHERE coalesce((SELECT bool_or(relkind IN ('r', 'p', 'f') AND relpersistence <> 't') FROM pg_class c WHERE c.oid = affected.oid),
-    pg_table_is_visible(oid) IS NOT NULL)) tables
+  -- It may be newer than this transaction's snapshot.
+  WHERE @mirror@.still_exists(oid)
+    AND (SELECT bool_or(relkind IN ('r', 'p', 'f') AND relpersistence <> 't') FROM pg_class c WHERE c.oid = affected.oid) IS NOT FALSE) tables
   -- The command's own table comes first, so that the mirror still knows where a partition's rows are as it comes or goes.
   ORDER BY oid <> coalesce(pg_partition_root(relations[1]), relations[1]);
 END $$;

@@ -1,5 +1,23 @@
 -- What must happen before a statement runs. PostgreSQL tells nothing of it then, so its text is searched. A miss leaves
 -- the statement to fail as it would have, and a false match costs its author's own table a copy.
+-- The newest catalog answers, unless this role may not use the schema.
+CREATE OR REPLACE FUNCTION @mirror@.relation_named (schema name, relation name) RETURNS oid LANGUAGE plpgsql STABLE AS $$
+DECLARE namespace oid := to_regnamespace(quote_ident(schema));
+BEGIN
+  IF has_schema_privilege(namespace, 'USAGE') THEN RETURN to_regclass(format('%I.%I', schema, relation)); END IF;
+  RETURN (SELECT min(oid) FROM pg_class WHERE relname = relation AND relnamespace = namespace);
+END $$;
+
+-- Whether the publication lists a table in the newest catalog, and this role can name it. If so, the table is locked.
+CREATE OR REPLACE FUNCTION @mirror@.is_listed_now (relation oid) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_get_object_address('publication relation', object_names, '{@mirror@}')
+  FROM pg_identify_object_as_address('pg_class'::regclass, relation, 0) WHERE object_names IS NOT NULL;
+  RETURN FOUND;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR invalid_schema_name THEN
+  RETURN false;
+END $$;
+
 -- The tables whose names stand between two patterns. In those, a space stands for the end of a keyword.
 CREATE OR REPLACE FUNCTION @mirror@.tables_between (statement text, before text, after text, path name[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -7,9 +25,9 @@ DECLARE
   gap text := '[[:>:]][[:space:]]*';
 BEGIN
   RETURN QUERY SELECT DISTINCT (
-    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relname = name[cardinality(name)] AND nspname = ANY (CASE cardinality(name) WHEN 1 THEN path ELSE ARRAY[name[cardinality(name) - 1]] END)
-    ORDER BY array_position(path, nspname) LIMIT 1)
+    SELECT id FROM unnest(CASE cardinality(name) WHEN 1 THEN path ELSE ARRAY[name[cardinality(name) - 1]] END) WITH ORDINALITY schemas(schema, place),
+      @mirror@.relation_named(schema, name[cardinality(name)]) id
+    WHERE id IS NOT NULL ORDER BY place LIMIT 1)
   FROM regexp_matches(statement COLLATE "default", format('%s(%s(?:[[:space:]]*[.][[:space:]]*%2$s){0,2})%s',
     replace(before, ' ', gap), word, replace(after, ' ', gap)), 'gi') hit, CAST(parse_ident(hit[1]) AS name[]) name;
 END $$;
@@ -21,10 +39,17 @@ DECLARE
   mark tid;
   is_member boolean;
 BEGIN
-  SELECT pg_has_role(session_user, relowner, 'MEMBER') INTO is_member
-  FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
-  WHERE pubname = '@mirror@' AND prrelid = relation AND has_schema_privilege(relnamespace, 'USAGE');
-  IF NOT FOUND OR NOT (is_member OR surely) THEN RETURN; END IF;
+  is_member := EXISTS (SELECT FROM pg_class WHERE oid = relation AND pg_has_role(session_user, relowner, 'MEMBER'));
+  -- An old snapshot may not show the owner, who has every grant option.
+  surely := surely OR (@mirror@.has_old_snapshot() AND has_table_privilege(session_user, relation, 'TRIGGER WITH GRANT OPTION') IS TRUE);
+  IF NOT (is_member OR surely) THEN RETURN; END IF;
+  IF @mirror@.has_old_snapshot() THEN
+    IF NOT @mirror@.is_listed_now(relation) THEN RETURN; END IF;
+  ELSIF NOT EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = '@mirror@' AND prrelid = relation AND has_schema_privilege(relnamespace, 'USAGE'))
+  THEN
+    RETURN;
+  END IF;
   IF NOT is_member THEN INSERT INTO @mirror@.scratch VALUES (relation); END IF;
   mark := @mirror@.begin_own_ddl();
   PERFORM @mirror@.lock_publication(true);

@@ -49,7 +49,7 @@ BEGIN RETURN coalesce((
   CASE WHEN t.typdelim <> ',' AND t.oid >= 16384 THEN format('delimiter(%L) ', t.typdelim) END,
   -- ALTER TYPE moves a type without its operators.
   (SELECT 'stray ' FROM pg_type e WHERE e.oid IN (t.oid, t.typelem) AND e.typname = 'citext' AND NOT EXISTS (
-    SELECT FROM pg_operator WHERE (oprname, oprleft, oprright, oprnamespace) = ('=', e.oid, e.oid, e.typnamespace))),
+    SELECT FROM pg_operator WHERE (oprname, oprleft, oprright, oprnamespace) = ('=', e.oid, e.oid, e.typnamespace)) LIMIT 1),
   format_type(t.oid, typmod)));
 END $$;
 
@@ -122,7 +122,7 @@ BEGIN
     UNION ALL SELECT type, '' FROM used WHERE type < 16384
     UNION ALL SELECT oid, rolname::text FROM pg_roles WHERE EXISTS (SELECT FROM used WHERE type IN ('regrole'::regtype, 'aclitem'::regtype))
     UNION ALL SELECT typrelid, array_to_string(ARRAY(
-      SELECT attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ',')
+      SELECT DISTINCT attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ',')
     FROM pg_type WHERE oid = ANY (ARRAY(SELECT type FROM used)) AND typrelid <> 0) AS spellings(id, spelling));
 END $$;
 

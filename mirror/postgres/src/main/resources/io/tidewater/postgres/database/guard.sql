@@ -31,6 +31,6 @@ END $$;
 
 -- A table has two only for a moment, as while a dump of it is restored, which brings the newer.
 CREATE OR REPLACE FUNCTION @mirror@.guards (relation oid) RETURNS TABLE (oid oid, tgname name, tgenabled "char", description text) LANGUAGE sql STABLE AS $$
-  SELECT g.oid, tgname, tgenabled, (SELECT description FROM pg_description WHERE objoid = g.oid AND classoid = 'pg_trigger'::regclass)
+  SELECT g.oid, tgname, tgenabled, (SELECT description FROM pg_description WHERE objoid = g.oid AND classoid = 'pg_trigger'::regclass LIMIT 1)
   FROM pg_trigger g WHERE tgrelid = relation AND tgfoid = '@mirror@.guard'::regproc ORDER BY g.oid DESC
 $$;

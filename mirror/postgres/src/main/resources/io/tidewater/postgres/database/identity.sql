@@ -11,14 +11,14 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.identity_index (leaf oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN (SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = leaf AND indisreplident);
+BEGIN RETURN (SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = leaf AND indisreplident LIMIT 1);
 END $$;
 
 -- The tables whose owners are about to drop their identity's index concurrently. See await_other_identity.
 CREATE OR REPLACE FUNCTION @mirror@.losing_identity () RETURNS SETOF oid LANGUAGE sql AS $$
   SELECT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = objid, pg_stat_get_activity(l.pid) holder
   WHERE locktype = 'advisory' AND classid = '@mirror@'::regnamespace AND objsubid = 2 AND pg_has_role(holder.usesysid, relowner, 'MEMBER')
-    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+    AND database IN (SELECT oid FROM pg_database WHERE datname = current_database())
 $$;
 
 -- The identity that a leaf needs in place of the given one, or null if that will do.
@@ -34,7 +34,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.needs_old_rows (root oid, leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   SELECT @mirror@.identity_needed(root, leaf, relreplident, @mirror@.identity_index(leaf)) IS NOT DISTINCT FROM 'f'
-  FROM pg_class WHERE oid = leaf);
+  FROM pg_class WHERE oid = leaf LIMIT 1);
 END $$;
 
 -- The identity that a leaf would have without the mirror.

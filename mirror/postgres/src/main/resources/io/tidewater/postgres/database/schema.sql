@@ -37,7 +37,7 @@ WHERE
 CREATE OR REPLACE FUNCTION @mirror@.message_prefix () RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass('@mirror@.secret') AND relispopulated) THEN RETURN NULL; END IF;
-  RETURN (SELECT prefix FROM @mirror@.secret JOIN pg_database d ON d.oid = database WHERE datname = current_database());
+  RETURN (SELECT prefix FROM @mirror@.secret JOIN pg_database d ON d.oid = database WHERE datname = current_database() LIMIT 1);
 END $$;
 
 -- A prefix is never replaced, since the unread log has it. Refreshing the view keeps its row.

@@ -1,4 +1,15 @@
 -- Which tables and columns are mirrored. These run in users' DDL, and PL/pgSQL keeps its plans where SQL would not.
+-- DDL acts on the newest catalog, but queries read it as of the transaction's snapshot. With an old one they miss what
+-- others have done since, and see a row twice once this transaction has changed it too. So no subquery may count on one row.
+CREATE OR REPLACE FUNCTION @mirror@.has_old_snapshot () RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
+$$;
+
+-- Whether a relation exists in the newest catalog, whatever the snapshot shows.
+CREATE OR REPLACE FUNCTION @mirror@.still_exists (relation oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT pg_table_is_visible(relation) IS NOT NULL
+$$;
+
 -- The tables that hold a table's rows: its partitions, or itself. One that is being detached is its own root.
 CREATE OR REPLACE FUNCTION @mirror@.leaves (root oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE ROWS 10 AS $$
 BEGIN
@@ -6,7 +17,7 @@ BEGIN
   IF NOT FOUND AND pg_partition_root(root) = root THEN
     RETURN QUERY WITH RECURSIVE tree(oid, relkind) AS (
       SELECT root, 'p'::"char"
-      UNION ALL SELECT inhrelid, (SELECT c.relkind FROM pg_class c WHERE c.oid = inhrelid)
+      UNION SELECT inhrelid, (SELECT c.relkind FROM pg_class c WHERE c.oid = inhrelid LIMIT 1)
       FROM tree JOIN pg_inherits ON inhparent = tree.oid WHERE relkind = 'p' AND NOT inhdetachpending)
     SELECT oid FROM tree WHERE relkind <> 'p';
   END IF;
@@ -38,7 +49,7 @@ BEGIN RETURN (
   SELECT coalesce((
     SELECT conkey FROM pg_constraint JOIN pg_index ON indexrelid = conindid
     WHERE conrelid = root AND contype = 'p' AND NOT condeferrable AND indisvalid
-      AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root))), '{}'));
+      AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root)) LIMIT 1), '{}'));
 END $$;
 
 -- PostgreSQL refuses to update a published table that has one of these under REPLICA IDENTITY FULL.
@@ -99,7 +110,7 @@ BEGIN
     RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);
   ELSIF @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}' THEN
     RETURN 'without a primary key and with a virtual generated column';
-  ELSIF (SELECT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = '@mirror@') THEN
+  ELSIF EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = '@mirror@' AND rolsuper) THEN
     RETURN NULL;
   END IF;
   RETURN (SELECT 'out of reach without ' || string_agg(DISTINCT fix, '; ')

@@ -80,14 +80,16 @@ CREATE OR REPLACE FUNCTION @mirror@.view_heading (target oid) RETURNS json LANGU
 BEGIN RETURN (
   SELECT json_build_object('namespace', nspname, 'name', relname,
     'columns', ARRAY(SELECT json_build_object('name', attname, 'type', described -> 'type_name', 'modifier', described -> 'typmod')
-      FROM pg_attribute a, @mirror@.describe_column(a) described WHERE attrelid = target AND attnum > 0 ORDER BY attnum),
+      FROM (SELECT DISTINCT ON (attnum) attnum, attname, @mirror@.describe_column(a) AS described FROM pg_attribute a
+        WHERE attrelid = target AND attnum > 0 ORDER BY attnum, xmax = '0' DESC) latest ORDER BY attnum),
     'invoker', invoker, 'barrier', barrier, 'column_privileges', @mirror@.restriction(target) IS NOT NULL,
     'permitted', invoker OR @mirror@.owner_may_read(target, relowner))
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
     SELECT coalesce(bool_or(option_value::boolean) FILTER (WHERE option_name = 'security_invoker'), false),
       coalesce(bool_or(option_value::boolean) FILTER (WHERE option_name = 'security_barrier'), false)
     FROM pg_options_to_table(reloptions)) options(invoker, barrier)
-  WHERE c.oid = target AND @mirror@.mirrors_view(target));
+  WHERE c.oid = target AND @mirror@.mirrors_view(target) AND @mirror@.still_exists(target)
+  ORDER BY c.xmax = '0' DESC, n.xmax = '0' DESC LIMIT 1);
 END $$;
 
 -- Printing locks the relations until the commit, so that their names hold in the statement after it.
@@ -165,8 +167,7 @@ CREATE OR REPLACE FUNCTION @mirror@.announce_view (target oid, query text) RETUR
 DECLARE definition json;
 BEGIN
   PERFORM @mirror@.lock_view(target, false);
-  -- DDL acts on the newest catalog, but these functions read it as of the transaction's snapshot.
-  IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+  IF @mirror@.has_old_snapshot() THEN
     query := 'doubted';
   ELSIF query = 'printed' AND @mirror@.mirrors_view(target) THEN
     definition := @mirror@.view_definition(target);
@@ -197,7 +198,6 @@ END $$;
 
 -- The views whose descriptions spell an object that was just altered, or a type, collation or operator that it holds or underlies.
 -- A query spells labels too. Of a type that a column only has, the name alone decides whether the view can be read.
--- A transaction under an old snapshot can see two versions of a row of the catalog.
 CREATE OR REPLACE FUNCTION @mirror@.respelt_views (catalog oid, object oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 DECLARE
   spelt oid[] := '{pg_type,pg_collation,pg_operator}'::regclass[];
