@@ -22,4 +22,14 @@
 - 60 new capture processes, each copying 1M rows with ascending keys, an ICU and a libc collation, and 200,000 rows with random keys, from PostgreSQL 18. These were new copies after `postgres install`, in one folder.
   A fault of one in 45 would pass 60 runs about one time in four.
 
+A second reading, which took in the callers of ICU, glibc and Zstandard, found nothing either. Further runs closed a temporary `LocalStore` just after a range delete, while its four writers' threads ended. In about half, a flush or compaction was under way.
+
+| under | closes | faults |
+|---|---|---|
+| glibc's checking allocator | 983 | none |
+| AddressSanitizer's allocator, with RocksDB not instrumented | 687 | none |
+| Valgrind's memcheck, which also sees a use after free that does no harm | 78 | none in RocksDB |
+
+It is not of the kind that [ended a query node](time-out-within-a-class-initializer.md), which involved no native code.
+
 **Not ruled out.** A fault inside RocksDB, such as in `unordered_write`, which only the temporary stores use, or in the JVM. A core dump of the next case would tell.

@@ -12,6 +12,10 @@
 
 **Cost.** One attribute for each rename, until the table is copied again. Earlier versions ignore it.
 
-**Left.** A label that an earlier version saw renamed still gets `55000`, since no attribute names its successor. No fix was tried, and `ResultsTest` has the known bug's test. A name that another label has taken sorts as that label.
+**Left.** A name that another label has taken sorts as that label.
+
+**Renames under earlier releases need nothing.** They were listed as a known issue, from a scripted mirror. But 0.2.0 and 0.3.0 copy the table again after a rename, and its feed starts anew.
+Under each, a label was renamed in an enum, an array of it and a domain over it, beside an open writer, and in a transaction that had written it. No feed held the old name, and all could be ordered, before and after the upgrade.
+`ResultsTest.aLabelOfUnknownPlaceIsNotGivenOne` has that scripted mirror, and now demands the `55000`.
 
 **Tried to break it.** The order held on a real cluster for an enum, an array of it and a domain over it: after two renames in one transaction, a column's rename, a rewrite and a `TRUNCATE`. A literal with an old name gets `22P02`, as at the source.

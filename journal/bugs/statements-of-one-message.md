@@ -16,3 +16,5 @@
 `BEGIN`, `ROLLBACK`, `CLOSE`, `MOVE` and `FETCH` still run ahead of a misspelt write, as they do ahead of one that is spelt right. The manual of 0.3.0 promised nothing that is now refused.
 
 **Left.** Cursor commands, `BEGIN` and `ROLLBACK` still run ahead of a misspelt write. Stopping those too would be wrong for a write that is spelt right, as in `BEGIN; INSERT …`, which must leave a failed block. Telling the two apart needs PostgreSQL's whole grammar. `SessionStepsTest.nothingRunsAheadOfAMisspeltWrite` shows it.
+
+**Failed tries.** DuckDB's parser, which descends from PostgreSQL's, caught three misspelt writes of three. But it also rejected eight of nine that are spelt right, such as `GRANT`, `ALTER TABLE … OWNER TO` and `TRUNCATE a, b`.

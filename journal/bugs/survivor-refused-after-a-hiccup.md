@@ -17,6 +17,8 @@ On a cluster, after a pause of 0.4 s and a kill, the survivor served in 1.3 and 
 `heirs` is a new field, set only in watched memberships, which release 0.3.0 never meets.
 
 **What stays.** On an overloaded machine, two nodes went through about 100 memberships in four minutes. Each silence of 120 ms still causes a removal, [for the reasons given before](../agreement.md#what-failed).
+That refuses no read by itself. Two query nodes shared two cores with 16 busy loops and 20 scanning clients, and went through 117 memberships in 90 s. Three did with 24 loops and 30 clients, while one was killed and started three times: 146 in 100 s.
+None of 4,903 reads got `57P03`, and each new commit showed within 2.4 s. The third node did not come to serve between its kills, so its joining was not part of that.
 
 **Tried to break it.** Two query nodes on an overloaded machine met 11 rounds of pauses in turn, kills, cuts of their peer ports and a paused store.
 In 5,035 reads of `live` and `applied`, no position went back across clients. Of 76 memberships, 10 had heirs, and only one of those was then vacated.

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,11 +21,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Limits of time that a starved machine misses. To see that, confine the run to one core with {@code taskset}. */
+/**
+ * Limits of time that a starved machine misses. To see that, confine the run to one core with {@code taskset}, and set
+ * {@code overload.clients} to thousands.
+ */
 @SuppressWarnings("NullAway.Init")
 class OverloadIT {
     private static final int ROWS = 100_000;
     private static final int ROWS_PER_INSERT = 5000;
+    private static final int CLIENTS = Integer.getInteger("overload.clients", 60);
     private static final Duration FRESH = Duration.ofSeconds(30);
     private static final Duration LOAD = Duration.ofSeconds(2);
     private static final String LATE = "late under load";
@@ -55,24 +60,22 @@ class OverloadIT {
     }
 
     @Test
-    @KnownBug(value = "Statements can time out under caches of 1 MB", failsWith = LATE, intermittent = true)
-    void scansLargerThanTheCachesEndInTime() {
-        assertThat(scanWith(4)).as(LATE).isEmpty();
-    }
-
-    @Test
     @KnownBug(value = "An overloaded query node can fall behind", failsWith = LATE, intermittent = true)
     void anOverloadedNodeFollowsTheLog() throws SQLException {
-        Set<String> refusals = ConcurrentHashMap.newKeySet();
-        Threads load = Threads.start("load", 1, _ -> refusals.addAll(scanWith(60)));
-        Duration taken;
+        CompletableFuture<Set<String>> load =
+                CompletableFuture.supplyAsync(() -> scanWith(CLIENTS), Thread.ofPlatform()::start);
+        Set<String> refusals;
         try {
-            taken = untilVisible("overloaded", Instant.now());
+            int marks = 0;
+            do {
+                assertThat(untilVisible("overloaded " + marks++, Instant.now()))
+                        .as(LATE)
+                        .isLessThan(FRESH);
+            } while (!load.isDone());
         } finally {
-            load.join();
+            refusals = load.join();
         }
 
-        assertThat(taken).as(LATE).isLessThan(FRESH);
         assertThat(refusals).as(LATE).doesNotContain("57P03");
     }
 

@@ -36,6 +36,7 @@ import io.tidewater.table.state.Change;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Measured;
 import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
@@ -422,6 +423,23 @@ class MirrorFollowerTest {
 
         assertThat(Measured.gauge(small::register, "memory_cache_bytes").orElseThrow())
                 .isLessThanOrEqualTo(100_000 / 8.0);
+    }
+
+    @Test
+    @KnownBug(value = "Pending keys that the caches cannot hold are fetched for each row group", failsWith = "fetches")
+    void aScanFetchesEachFileAFewTimesHoweverSmallTheCaches() {
+        int batches = 16;
+        for (int batch = 0; batch < batches; batch++) {
+            publish(batch == 0 ? "insert" : "update", 1, 100, batch);
+        }
+        var small = new MirrorFollower(environment, store, written.id, FollowerOptions.inMemory(4000, RETENTION));
+        small.step();
+
+        assertThat(Scans.rows(Scans.read(small, Database.LIVE), ALL)).hasSize(100);
+
+        assertThat(Measured.gauge(small::register, "fetches_total").orElseThrow())
+                .as("fetches")
+                .isLessThan(10.0 * batches);
     }
 
     @Test
