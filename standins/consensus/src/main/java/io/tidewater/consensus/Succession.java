@@ -21,16 +21,18 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes the leader in three cases where Ratis is slow to, or never would. All only start an ordinary election, and all
+ * Changes the leader in four cases where Ratis is slow to, or never would. All only start an ordinary election, and all
  * go by evidence that a machine short of processor time does not produce.
  *
  * <ul>
  *   <li>A leader whose disk is full, or far slower than its followers', hands over to one of them.
  *   <li>A leader that cannot do its work outside the group hands over to a follower that can: see {@link Relief}.
+ *   <li>A leader whose entries do not reach followers that still answer steps down.
  *   <li>When a majority finds the leader's port closed, the one with the longest log stands at once.
  * </ul>
  */
@@ -41,6 +43,9 @@ final class Succession {
 
     /** Long enough for members that share the disk to find it full too. */
     private static final int STEPS_WITHOUT_ROOM = 12;
+
+    /** 8 s, far more than followers take to sync one message on a busy machine. */
+    private static final int STEPS_WITHOUT_DELIVERY = 320;
 
     private static final long TRANSFER_MILLIS = 1000;
 
@@ -58,6 +63,8 @@ final class Succession {
     private final LongSupplier followersIndex;
     private SyncLag lag = new SyncLag();
     private int stepsWithoutRoom;
+    private int stepsWithoutDelivery;
+    private long delivered = -1;
     private long leaderOpenAt = System.nanoTime();
     private volatile boolean orphaned;
     private volatile boolean handingOver;
@@ -107,6 +114,29 @@ final class Succession {
         if (unfitness.isPresent()) {
             forgetUnfitness();
             handOver(unfitness.get());
+        } else if (cannotDeliver()) {
+            stepsWithoutDelivery = 0;
+            stepDown();
+        }
+    }
+
+    /** Heartbeats are small, so they can pass a link that loses entries, and then keep the followers from standing. */
+    private boolean cannotDeliver() {
+        if (!division.getInfo().isLeader()) {
+            return false;
+        }
+        long own = division.getRaftLog().getFlushIndex();
+        long followers = followersIndex.getAsLong();
+        stepsWithoutDelivery = followers == delivered && followers < own ? stepsWithoutDelivery + 1 : 0;
+        delivered = followers;
+        return stepsWithoutDelivery >= STEPS_WITHOUT_DELIVERY;
+    }
+
+    /** No follower has this member's whole log, so none can be handed the lead. They must be able to elect one alone. */
+    private void stepDown() throws IOException {
+        if (ask(_ -> true, peer -> peer.caughtUp() && peer.hasRoom()).size() >= config.majority()) {
+            LOG.warn("This member's entries do not reach its followers, so it steps down");
+            transfer(null);
         }
     }
 
@@ -174,6 +204,7 @@ final class Succession {
     private void forgetUnfitness() {
         lag = new SyncLag();
         stepsWithoutRoom = 0;
+        stepsWithoutDelivery = 0;
     }
 
     /** Only to followers that can commit without this member. */
@@ -192,8 +223,13 @@ final class Succession {
         }
     }
 
-    private synchronized void transfer(String successor, String reason) throws IOException {
+    private void transfer(String successor, String reason) throws IOException {
         LOG.warn("{}, so it hands the lead to {}", reason, successor);
+        transfer(RaftPeerId.valueOf(successor));
+    }
+
+    /** @param successor null to leave the choice to an election */
+    private synchronized void transfer(@Nullable RaftPeerId successor) throws IOException {
         handedOver = true;
         handingOver = true;
         try {
@@ -203,7 +239,7 @@ final class Succession {
                             division.getId(),
                             division.getMemberId().getGroupId(),
                             0,
-                            RaftPeerId.valueOf(successor),
+                            successor,
                             TRANSFER_MILLIS));
         } finally {
             handingOver = false;

@@ -18,6 +18,8 @@ final class Partitions implements AutoCloseable {
 
     private volatile Predicate<Set<String>> parted = _ -> false;
 
+    private volatile Predicate<String> losesEntries = _ -> false;
+
     Partitions() {
         CALLS.forEach(call -> CodeInjectionForTesting.put(call, this::deliver));
     }
@@ -28,6 +30,9 @@ final class Partitions implements AutoCloseable {
         }
         for (Object argument : arguments) {
             if (argument instanceof AppendEntriesRequestProto append) {
+                if (append.getEntriesCount() > 0 && losesEntries.test(from.toString())) {
+                    throw new IllegalStateException("Too large");
+                }
                 for (LogEntryProto entry : append.getEntriesList()) {
                     String word = entry.getStateMachineLogEntry().getLogData().toStringUtf8();
                     received.add(to + " " + word.strip());
@@ -45,12 +50,18 @@ final class Partitions implements AutoCloseable {
         parted = pair -> pair.contains(member);
     }
 
+    /** Its heartbeats still pass. */
+    void loseEntriesFrom(String member) {
+        losesEntries = member::equals;
+    }
+
     void partAll() {
         parted = _ -> true;
     }
 
     void heal() {
         parted = _ -> false;
+        losesEntries = _ -> false;
     }
 
     boolean hasReceived(String member, String word) {

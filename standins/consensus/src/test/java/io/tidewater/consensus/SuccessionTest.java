@@ -43,6 +43,26 @@ class SuccessionTest {
     }
 
     @Test
+    void aLeaderWhoseEntriesAreLostStepsDown() throws IOException {
+        try (var partitions = new Partitions();
+                var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(5);
+            group.awaitAgreement();
+            int stuck = group.leader();
+
+            partitions.loseEntriesFrom(group.group.members().get(stuck).name());
+            var _ = group.leadership().append(TestGroup.entry("stuck"));
+
+            until(
+                    "another member leads",
+                    () -> group.leads(group.after(stuck, 1)) || group.leads(group.after(stuck, 2)));
+            group.write(5);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
     void aLeaderWithoutRoomHandsOverOnceAMajorityHasSome() throws Exception {
         try (var group = new TestGroup(directory, 3, RARELY)) {
             group.startAll();

@@ -1,0 +1,13 @@
+# A leader whose entries did not reach its followers kept the lead
+
+**Found by** a tester (a model) of the core.
+
+**How it showed.** Packets of over 1,500 bytes were lost on the connections that the source's leader had opened to its followers. Nothing committed for the 45 s that were watched, and `status` was healthy. The store's leader stalled in the same way in one try of four.
+
+**Cause.** Heartbeats are small and travel apart from entries, so no follower stood for election. A handover needs a follower that has the whole log, and none had.
+
+**Fix.** A leader steps down if it has entries that its followers lack, and they have synced nothing for 8 s. It does so only if enough of them answer and have caught up to elect a leader alone, so the transfer of a snapshot is not cut short.
+
+**Test.** `SuccessionTest.aLeaderWhoseEntriesAreLostStepsDown`, which fails without the fix. On real nodes commits resumed after 9 s, in two tries of two. The store's stall did not show again.
+
+**Cost.** If the followers' disks all hang for 8 s, there is an election, and open transactions roll back.
