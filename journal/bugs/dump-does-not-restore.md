@@ -23,7 +23,12 @@
 `MirroredViewsTest` fails if a query is shown despite a rename.
 
 **Tried again.** Dumps with `COPY`, `--inserts` and `--column-inserts` restored the rows of tables with 17 columns of domains, with generated columns and without columns.
-A view that names an enum or domain which no column has is dumped without that type, and does not restore until it is created. `--quote-all-identifiers` gets `0A000`.
+Two faults remained, and `GrantsIT` now has both:
+
+| how it showed | cause | fix |
+|---|---|---|
+| A view that casts to an enum or domain which no column has did not restore | The mirror knows types only by columns. | `ViewDependencies` finds the casts in the printed query. Such a view is left out with a warning, like one that calls a function of the source's own. |
+| `--quote-all-identifiers` got `0A000` | The setting was not followed. `format_type` and the printed definitions ignored it without a word. | `quote_ident` and `format` follow it, and `QuotedNames` quotes the names in printed SQL (`RareFormsIT.allNamesAreQuotedIfTheSessionAsks`). A stored `regclass` keeps its text. |
 
 **Open.** A view of one partition is still left out (`GrantsIT.aDumpHasAViewOfOnePartition`). One way was weighed, and no code written for it: to print the parent, filtered by the partition's bounds, in the partition's place.
 That restores another view than the source's, and the bounds of a hash partition name its parent's OID, which a restore changes.

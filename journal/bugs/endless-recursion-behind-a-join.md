@@ -12,6 +12,7 @@ Subqueries that do not depend on the round are materialized once, so that every 
 
 A recursion that can drop rows, by a `WHERE`, a join or an empty set, may be a calendar of 10,000 days, and rounds would scan its joined tables as often. `Prefixes` handles those, and those that the limited query reads twice.
 The first attempt runs as any query does, but fails before its first row if the recursion has 1,000 rows. The server then attempts the query on a prefix of 1,000 rows, then 4,000, and so on, and takes its answers in the recursion's order.
+Within a set operation the limited query is materialized at the head of the statement, so that the other side sends no row ahead of a failure (`aLimitStopsARecursionWithinAUnion`, once a known bug's test, and `noRowOfAUnionIsSentAheadOfAnAttemptThatFails`).
 A row that sorts after all answers stands for the unread rest. If the limit reaches that row, the attempt fails.
 
 **Tests.** `aLimitStopsARecursionWhoseConditionAlwaysHolds` and `aLimitStopsAWalkRoundACycle` were known bugs' tests, and the generator's `prefix_query` draws recursions around the first prefix's length. `SessionStepsTest.aLimitStopsAnEndlessRecursionThatMeetsAJoinOrSubquery`. Its first form was the known bug's test. `corpus/mended.sql` has 37 recursions that end, some of which must not run in rounds.
@@ -21,7 +22,7 @@ Generated recursions end by a `WHERE`, so a trial build used rounds regardless o
 
 A limited query over a recursion of 1,000 rows or more starts again, up to once for each fourfold of its length. Those attempts sort their answers, so they read the joined tables whole.
 
-**Left.** The [manual](../../docs/query-limits.md#recursions-without-an-end) lists the forms that still compute the whole recursion. `aLimitStopsARecursionWithinAUnion` marks one as a known bug: the union's other side can send rows before an attempt fails, so it cannot start again.
+**Left.** The [manual](../../docs/query-limits.md#recursions-without-an-end) lists the forms that still compute the whole recursion. `aLimitStopsARecursionWithinACorrelatedSubquery` marks one as a known bug. Prefixes were weighed for it, and no code written: there an attempt could fail after earlier outer rows were sent.
 An attempt also computes rows of the recursion that PostgreSQL never comes to, and so can meet their errors.
 
 **Tried to break it.** 123 queries over small hierarchies and 20 over tables of a million rows, on a real cluster and on PostgreSQL 15. They had joins, outer joins, `DISTINCT`, `UNION`, orders, offsets, aggregates and windows. All agreed.

@@ -15,6 +15,7 @@
 **Tried to break it.** About 50 spellings were put to PostgreSQL 18 and a real cluster, and six to 15. A range's bounds and an array parameter's elements got `22P02`. `'010'` was read as 10 in an `oid` parameter and in a `regclass`.
 All of these now go through `Numerals` (`RareFormsIT.rangesAndParametersSpellNumbersAsTheSourceDoes`, which failed before).
 
-**Left.** `'1_0'::int2vector` is read, though PostgreSQL rejects it.
+The first fix also read `'1_0'::int2vector`, which PostgreSQL rejects. Its elements are now plain decimals again (`RareFormsIT.anInt2vectorHasNoUnderscores`).
 
-**Tried to break it again.** Five queries with ranges and object ids agreed with PostgreSQL 18 or got `0A000`. A sixth showed that a `regtype` is not read from a number at all, and gets `42601`. No fix was tried, and `RareFormsIT` has the known bug's test.
+**Tried to break it again.** Five queries with ranges and object ids agreed with PostgreSQL 18 or got `0A000`. A sixth showed that a `regtype` was not read from a number at all, and got `42601`.
+`regclass`, `regtype` and `regnamespace` now share one way to read a number or `-`, and print an id that names nothing as its number (`RareFormsIT.aTypeIsReadFromItsNumber`, which was a known bug's test).

@@ -17,4 +17,4 @@ change came first. It infers them again within the transaction that prepared it,
 From `text` to `citext` a comparison was [refused at every run](citext-by-the-wrong-operator.md), and `coalesce(c, $1)` got `42804`. Such constructs now take `citext` beside `text` as text, as PostgreSQL does.
 
 **Tried to break it,** after that. 480 statements mixed `citext` with `text`, `varchar`, `char` and `name`, on and off the search path. None gave wrong rows. `citext[]` beside `text[]` still got `42804`, and is now taken as `text[]`
-(`RareFormsIT.anArrayOfCitextGivesWayToOneOfText`, which failed before). `array_append`, `array_position` and `lag` with such a mix get `42883`, though PostgreSQL answers.
+(`RareFormsIT.anArrayOfCitextGivesWayToOneOfText`, which failed before). `array_append`, `array_position` and `lag` with such a mix [got `42883`](citext-beside-text-in-array-functions.md).

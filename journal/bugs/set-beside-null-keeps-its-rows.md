@@ -21,4 +21,4 @@ We also answered sets under `AND`, `OR`, `NOT`, `IS TRUE` and `COALESCE`, and in
 **Left.** A parameter that is null cancels no set, which in PostgreSQL depends on the plan. A cancelled set in `WHERE` or `COALESCE`, and a set compared with a subquery, are answered where PostgreSQL rejects them.
 
 **Tried to break it.** 316 everyday uses of `unnest`, `generate_series` and `jsonb_array_elements` over outer joins, subqueries, unions and views were put to PostgreSQL 18 and a real cluster.
-None was refused and none had wrong rows. `unnest(a) IN ('x', n)` is answered where PostgreSQL rejects it.
+None was refused and none had wrong rows. `unnest(a) IN ('x', n)` [was answered](set-in-a-list-was-answered.md) where PostgreSQL rejects it.

@@ -36,7 +36,7 @@ SET extra_float_digits = 0; SELECT f * 3 FROM visits; -- or 0A000
 SET bytea_output = escape; SELECT b FROM visits; -- or 0A000
 SET array_nulls = off; SELECT '{NULL}'::text[]; -- or 0A000
 SET transform_null_equals = on; SELECT id = (NULL) FROM visits; -- or 0A000
-SET quote_all_identifiers = on; SELECT quote_ident('a'); -- or 0A000
+SET quote_all_identifiers = on; SELECT quote_ident('a');
 SELECT * FROM mine, quotes;
 SELECT 'quotes'::regclass = 'sales.quotes'::regclass, 'sales.quotes'::regclass, 'public.quotes'::regclass::text; SET search_path = ''; SELECT to_regclass('visits'), 'public.visits'::regclass;
 SELECT set_config('search_path', 'nothing, "a,b",PUBLIC', false); SELECT *, current_schemas(false) FROM mine, quotes;

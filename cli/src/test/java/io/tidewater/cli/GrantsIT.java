@@ -80,6 +80,9 @@ class GrantsIT {
                 CREATE MATERIALIZED VIEW crm.kept AS TABLE crm.notes;
                 CREATE VIEW crm.unrestorable AS TABLE crm.kept;
                 CREATE VIEW crm.unrestorable_too AS TABLE crm.unrestorable;
+                CREATE TYPE crm.unused AS ENUM ('x'); CREATE DOMAIN idle AS int;
+                CREATE VIEW crm.unrestorable_by_enum AS SELECT id FROM crm.calls WHERE note::crm.unused = 'x';
+                CREATE VIEW crm.unrestorable_by_domain AS SELECT id::idle + 1 AS next FROM crm.calls;
                 CREATE VIEW crm.unrestorable_alone AS TABLE open;
                 INSERT INTO crm.calls VALUES (1, 'won', E'a\\tb', '{x,"y z"}'), (2, 'open', NULL, NULL);
                 CREATE TABLE sales.deals (id int PRIMARY KEY); INSERT INTO sales.deals VALUES (7);
@@ -159,12 +162,21 @@ class GrantsIT {
                         + "TABLE crm.posts; TABLE crm.over_key; SELECT count(*) FROM crm.bare; TABLE crm.sums; TABLE crm.coded;"
                         + "SELECT id FROM crm.locks; TABLE crm.nested;\n\\d crm.nested\n\\d crm.sums\n\\dD crm.*\n"
                         + "SELECT reloptions FROM pg_class WHERE relname IN ('by_key', 'over_key') ORDER BY relname");
-        for (String dump : List.of("pg_dump", Programs.installed("postgresql-18") + "/pg_dump")) {
+        String later = Programs.installed("postgresql-18") + "/pg_dump";
+        for (List<String> dump : List.of(
+                List.of("pg_dump", "--no-tablespaces"),
+                List.of(later, "--no-tablespaces"),
+                List.of("pg_dump", "--quote-all-identifiers"))) {
             TestCluster.Output dumped = cluster.client(
-                            dump, "--no-owner", "--verbose", dora.variables.get("TIDEWATER_LIVE_URL"))
+                            dump.getFirst(),
+                            dump.getLast(),
+                            "--no-owner",
+                            "--verbose",
+                            dora.variables.get("TIDEWATER_LIVE_URL"))
                     .succeeded();
             assertThat(dumped.err())
                     .containsOnlyOnce("leave out the view crm.unrestorable_part,")
+                    .containsOnlyOnce("leave out the view crm.unrestorable_by_enum,")
                     .containsOnlyOnce("leave out the generated column crm.locks.unrestorable,")
                     .containsOnlyOnce("leave out the foreign key unrestorable_key of crm.agents,")
                     .doesNotContain("leave out the view crm.by_key");

@@ -4,9 +4,9 @@ import static io.tidewater.cli.TestCluster.rows;
 import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -305,16 +305,20 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "Polymorphic functions do not take citext beside text", failsWith = "array_append(text[]")
     void aFunctionOfAnArrayTakesCitextBesideText() throws SQLException {
-        assertSame("SELECT array_append(ARRAY['a'::text], e) FROM t ORDER BY id");
+        assertSame(
+                "SELECT array_append(ARRAY['a'::text], e) FROM t ORDER BY id",
+                "SELECT array_position(es, 'ab'::text), array_position(ARRAY['ab'::text], e), array_remove(es, 'ab'::varchar) FROM t ORDER BY id",
+                "SELECT pg_typeof(es || 'x'::text), pg_typeof(e || ARRAY['x'::varchar]), pg_typeof(e || es)::text, e || 'x', es || ARRAY['x'], array_replace(es, e, 'x'::text) FROM t ORDER BY id",
+                "SELECT lag(e, 1, 'x'::text) OVER w, pg_typeof(lead('x'::text, 1, e) OVER w) FROM t WINDOW w AS (ORDER BY id) ORDER BY id");
+        assertFailAlike("SELECT es @> ARRAY['ab'::text] FROM t", "SELECT ARRAY['ab'::text] && es FROM t");
     }
 
     @Test
-    @KnownBug(value = "An int2vector is read like other integers", failsWith = "Expecting code to raise")
-    void anInt2vectorHasNoUnderscores() {
-        assertThatThrownBy(() -> rows(source, "SELECT '1_0'::int2vector")).isInstanceOf(SQLException.class);
-        assertThatThrownBy(() -> rows(live, "SELECT '1_0'::int2vector")).isInstanceOf(SQLException.class);
+    void anInt2vectorHasNoUnderscores() throws SQLException {
+        assertFailAlike(
+                "SELECT '1_0'::int2vector", "SELECT '0x1'::int2vector", "SELECT (id || '_0')::int2vector FROM t");
+        assertSame("SELECT '1 010'::int2vector, (id || ' 2')::int2vector, '{1_0}'::int2[] FROM t ORDER BY id");
     }
 
     @Test
@@ -372,10 +376,29 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "A regtype is not read from a number", failsWith = "syntax error")
     void aTypeIsReadFromItsNumber() throws SQLException {
         assertSame("SELECT '23'::oid::regtype");
-        assertSame("SELECT '23'::regtype");
+        assertSame(
+                "SELECT '23'::regtype, '-'::regtype::oid, '1'::regtype, '{23,text}'::regtype[]",
+                "SELECT x::regtype FROM (VALUES (1, '25'), (2, 'int'), (3, '-'), (4, NULL)) v(id, x) ORDER BY id",
+                "SELECT '11'::regnamespace, '-'::regnamespace, '1'::regnamespace, '-'::regclass::oid");
+        assertFailAlike("SELECT '4294967296'::regtype", "SELECT '4294967296'::regclass");
+    }
+
+    @Test
+    void allNamesAreQuotedIfTheSessionAsks() throws SQLException {
+        change("""
+                CREATE VIEW spelt AS SELECT id AS zone, id::float8 AS double, e::varchar(3) AS varying, EXTRACT(year FROM i) AS year,
+                  'a b'::text, i::interval day to second, now()::timestamp(2), substring(e FROM 2), true AS "Yes" FROM t WHERE id > 1""");
+        onBoth("SET quote_all_identifiers = on");
+
+        assertSame(
+                "SELECT quote_ident('a'), format('%I %s', 'b', 'c'), 't'::regclass, 'ext'::regnamespace, 'state[]'::regtype, pg_typeof(e) FROM t",
+                "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'spelt'::regclass AND attnum > 0 ORDER BY attnum");
+        onBoth("SET search_path = ''");
+        assertSame(
+                "SELECT pg_get_viewdef('public.spelt'::regclass)",
+                "SELECT pg_get_constraintdef(oid), pg_get_indexdef(conindid) FROM pg_constraint WHERE conname = 'states_pkey'");
     }
 
     private void change(String sql) throws SQLException {
@@ -400,6 +423,16 @@ class RareFormsIT {
     private void assertSame(String... queries) throws SQLException {
         for (String query : queries) {
             assertThat(rows(live, query)).as(query).isEqualTo(rows(source, query));
+        }
+    }
+
+    private void assertFailAlike(String... queries) {
+        for (String query : queries) {
+            SQLException theirs = catchThrowableOfType(SQLException.class, () -> rows(source, query));
+            assertThatThrownBy(() -> rows(live, query), query)
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            e -> assertThat(e.getSQLState()).as(query).isEqualTo(theirs.getSQLState()));
         }
     }
 

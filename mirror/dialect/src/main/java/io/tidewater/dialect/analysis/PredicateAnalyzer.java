@@ -114,16 +114,29 @@ final class PredicateAnalyzer {
         }
         List<Expr> value = operands(row(test.value()));
         if (!(test.value() instanceof Node.Row)) {
+            List<Expr> list = operands(expressions.all(test.list()));
             Expr among = Comparisons.among(
                     functions,
                     test.list().size() > 1 ? Choices.once(value.getFirst()) : value.getFirst(),
-                    operands(expressions.all(test.list())),
+                    list,
                     expressions::planned);
+            if (Core.returnsSet(among) && comparesASetAlone(value.getFirst(), list)) {
+                return expressions.term(among, "IN");
+            }
             return test.list().size() > 1 ? among : expressions.term(among, "IN");
         }
         return Core.or(test.list().stream()
                 .map(candidate -> apply("=", value, row(candidate)))
                 .toList());
+    }
+
+    /** PostgreSQL makes an array of the candidates that read none of their query's columns, and compares the others one by one. */
+    private boolean comparesASetAlone(Expr value, List<Expr> list) {
+        List<Expr> alone = list.stream()
+                .filter(each -> expressions.scope.hasAny(Plan.slotsReadBy(List.of(each))))
+                .toList();
+        return list.size() - alone.size() < 2
+                || alone.stream().anyMatch(each -> Core.returnsSet(value) || Core.returnsSet(each));
     }
 
     /** ALL holds if the opposite does not hold for any. */
@@ -233,6 +246,10 @@ final class PredicateAnalyzer {
     }
 
     private Expr apply(String symbol, Expr first, Expr second) {
+        if (symbol.equals("||")) {
+            // Citext has no such operator, so the path decides nothing.
+            return functions.call(symbol, first, second);
+        }
         Expr left = operand(first);
         Expr right = operand(second);
         return Comparison.of(symbol)

@@ -66,7 +66,7 @@ record Scope(
         return this;
     }
 
-    private boolean hasAny(Set<Slot> slots) {
+    boolean hasAny(Set<Slot> slots) {
         return slots.stream()
                 .anyMatch(slot -> names.owner(slot).isPresent() || (lifted != null && lifted.containsKey(slot)));
     }

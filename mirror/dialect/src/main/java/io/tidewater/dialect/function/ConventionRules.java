@@ -4,6 +4,7 @@ import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.QuotedNames;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.PrintedType;
@@ -26,6 +27,12 @@ public final class ConventionRules {
     private ConventionRules() {}
 
     static void define(FunctionTable table) {
+        table.scalar("#quotes_all()")
+                .by(site -> new Expr.Constant(quotesAll(site.functions().conventions()), SqlType.BOOL));
+        table.scalar("#as_printed(text)")
+                .by(site ->
+                        quotesAll(site.functions().conventions()) ? site.call("#quote_all", site.at(0)) : site.at(0));
+        table.scalar("#quote_all(text) text").java((String sql) -> QuotedNames.in(sql));
         table.scalar("#print_interval(interval, text) text")
                 .java((Interval span, String style) ->
                         IntervalStyle.named(style).print(span));
@@ -74,7 +81,6 @@ public final class ConventionRules {
         }
         switch (name) {
             case "to_char", "to_number", "to_date", "to_timestamp" -> checkPattern(conventions, name, arguments);
-            case "quote_ident", "format" -> conventions.dependOn(Convention.QUOTE_ALL);
             case "#numeric_to_money", "#money_to_numeric" -> checkMoney(conventions);
             default -> {}
         }
@@ -113,7 +119,6 @@ public final class ConventionRules {
             case INTERVAL -> conventions.dependOn(Convention.INTERVAL_STYLE);
             case FLOAT4, FLOAT8 -> conventions.dependOn(Convention.FLOAT_DIGITS);
             case BYTEA -> conventions.dependOn(Convention.BYTEA_OUTPUT);
-            case REGCLASS, REGTYPE, REGNAMESPACE -> conventions.dependOn(Convention.QUOTE_ALL);
             case OPAQUE -> checkStoredText(conventions, scalar);
             default -> {}
         }
@@ -137,6 +142,13 @@ public final class ConventionRules {
                         .withHint("SET IntervalStyle = postgres.");
             }
         }
+    }
+
+    static boolean quotesAll(Conventions conventions) {
+        if (Convention.UNKNOWN.equals(conventions.unfollowed().get(Convention.QUOTE_ALL))) {
+            conventions.dependOn(Convention.QUOTE_ALL);
+        }
+        return conventions.unfollowed().containsKey(Convention.QUOTE_ALL);
     }
 
     /** Whether the stored text of a value is not what the session should see. */

@@ -43,7 +43,7 @@ final class EncodingRules {
             "ltrim/2",
             "rtrim/2",
             "#characters/1",
-            "#format/2");
+            "#format/3");
 
     private EncodingRules() {}
 

@@ -90,7 +90,7 @@ final class Resolution {
                 elements.add(types.get(i).element());
             }
         }
-        return Coercion.findCommon(elements).filter(type -> !type.is(Kind.ARRAY));
+        return Coercion.findCommon(CitextOperands.besideText(elements)).filter(type -> !type.is(Kind.ARRAY));
     }
 
     private static boolean fits(Overload overload, List<SqlType> types) {
@@ -175,13 +175,17 @@ final class Resolution {
 
     /** PostgreSQL does not convert an array to compare it. Other elements than numbers may be the catalogs', which are loosely typed here. */
     static void requireLikeArrays(String operator, List<SqlType> types) {
-        if (types.stream()
-                        .filter(type ->
-                                type.is(Kind.ARRAY) && type.element().kind().isNumber())
-                        .map(type -> type.element().kind())
-                        .distinct()
-                        .count()
-                > 1) {
+        List<SqlType> elements = types.stream()
+                .filter(type -> type.is(Kind.ARRAY))
+                .map(SqlType::element)
+                .toList();
+        if (elements.stream()
+                                .map(SqlType::kind)
+                                .filter(Kind::isNumber)
+                                .distinct()
+                                .count()
+                        > 1
+                || !CitextOperands.besideText(elements).equals(elements)) {
             throw missing(operator, true, types);
         }
     }

@@ -10,6 +10,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Texts;
+import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.sql.Lexer;
 import io.tidewater.pgwire.sql.NameLength;
@@ -17,6 +18,7 @@ import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.pgwire.sql.Quoting;
 import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TypeName;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,7 @@ final class SystemFunctions {
 
         table.scalar("format_type(oid, int4)").as("""
         CASE WHEN $1 = 0 THEN '-'
-            WHEN $1 IS NOT NULL THEN coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text, '???') END""");
+            WHEN $1 IS NOT NULL THEN coalesce("#as_printed"(coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text)), '???') END""");
         table.scalar("#type_name(oid, int4) text")
                 .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue())
                         .map(type -> SqlTypes.format(type, modifier.intValue()))
@@ -98,10 +100,11 @@ final class SystemFunctions {
         table.scalar("#folded_name_part(text, int4, text) text")
                 .java((String name, Long fromEnd, String length) ->
                         namePart(name, fromEnd, new NameRules(NameLength.valueOf(length), true)));
-        table.scalar("#fixed_id(text) oid")
-                .java((String name) -> name.matches("\\d{1,10}")
-                        ? Long.valueOf(name)
-                        : CatalogIds.BY_NAME.get(name.replaceFirst("^pg_catalog\\.", "")));
+        table.scalar("#given_id(text) oid").java((String name) -> givenId(name));
+        table.scalar("#fixed_id(text) oid").java((String name) -> {
+            Object given = givenId(name);
+            return given != null ? given : CatalogIds.BY_NAME.get(name.replaceFirst("^pg_catalog\\.", ""));
+        });
         table.scalar("to_regclass(text)").as("""
                 (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                  WHERE c.relname = "#name_part"($1, 1)
@@ -116,12 +119,15 @@ final class SystemFunctions {
         table.scalar("#print_regclass(regclass)").as("""
                 coalesce((SELECT CASE WHEN pg_table_is_visible(c.oid) THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname)
                   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1::oid),
-                  CASE WHEN $1::oid = 0 THEN '-' ELSE $1::oid::text END)""");
+                  "#print_id"($1::oid))""");
         table.scalar("#read_regnamespace(text)").as("""
-                (SELECT CASE WHEN count(*) = 1 THEN max(oid) ELSE "#fail"('3F000', 'schema "' || $1 || '" does not exist')::oid END
+                (SELECT CASE WHEN "#given_id"($1) IS NOT NULL THEN "#given_id"($1) WHEN count(*) = 1 THEN max(oid)
+                  ELSE "#fail"('3F000', 'schema "' || $1 || '" does not exist')::oid END
                 FROM pg_catalog.pg_namespace WHERE nspname = "#name_part"($1, 1))""");
         table.scalar("#print_regnamespace(regnamespace)")
-                .as("(SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1::oid)");
+                .as(
+                        "coalesce((SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1::oid), \"#print_id\"($1::oid))");
+        table.scalar("#print_id(oid)").as("CASE WHEN $1 = 0 THEN '-' ELSE $1::text END");
         table.scalar("to_regtype(text)").as("""
         coalesce("#type_id"($1), ("#user_types"() ->> "#user_type_name"($1))::oid)::regtype""");
         table.scalar("#type_id(text) oid").java((String name) -> {
@@ -136,8 +142,17 @@ final class SystemFunctions {
                     + Quoting.identifierIfNeeded(parsed.name())
                     + (parsed.array() ? "[]" : "");
         });
-        table.scalar("#read_regtype(text)")
-                .as("coalesce(to_regtype($1)::oid, \"#fail\"('42704', 'type \"' || $1 || '\" does not exist')::oid)");
-        table.scalar("#print_regtype(regtype)").as("CASE WHEN $1::oid = 0 THEN '-' ELSE format_type($1, NULL) END");
+        table.scalar("#read_regtype(text)").by(site -> {
+            Expr given = site.call("#given_id", site.at(0));
+            return given.constant() != null ? given : site.inline("""
+        coalesce($2, to_regtype(CASE WHEN $2 IS NULL THEN $1 END)::oid,
+            "#fail"('42704', 'type "' || $1 || '" does not exist')::oid)""", site.at(0), given);
+        });
+        table.scalar("#print_regtype(regtype)").as("coalesce(nullif(format_type($1, NULL), '???'), $1::oid::text)");
+    }
+
+    /** The id that stands in place of an object's name, if any does. */
+    private static @Nullable Object givenId(String name) {
+        return name.matches("-|\\d+") ? ValueText.parse(name.replace('-', '0'), SqlType.OID, ZoneOffset.UTC) : null;
     }
 }

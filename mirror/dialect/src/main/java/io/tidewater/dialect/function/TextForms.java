@@ -81,7 +81,7 @@ public final class TextForms {
             return read(functions, Expr.text(text), type);
         }
         ConventionRules.checkReading(conventions, type);
-        UnaryOperator<String> respell = !readsAnyNumeral(functions, scalar)
+        UnaryOperator<String> respell = !readsAnyNumeral(functions, scalar) || hasPlainElements(type)
                 ? each -> times.style().respell(each, ConventionRules.styledAs(scalar))
                 : scalar.is(Kind.OID) ? Numerals::respellOid : Numerals::respell;
         Function<@Nullable String, @Nullable Object> parse =
@@ -102,7 +102,14 @@ public final class TextForms {
             case TEXT, VARCHAR, BPCHAR -> Core.relabel(text, type);
             case ENUM -> EnumFunctions.read(functions, text, type);
             case REGCLASS, REGTYPE, REGNAMESPACE -> Core.relabel(functions.call("#read_" + type, text), type);
-            case ARRAY -> elements(functions, text, type, element -> read(functions, element, type.element()));
+            case ARRAY ->
+                elements(
+                        functions,
+                        text,
+                        type,
+                        element -> hasPlainElements(type)
+                                ? functions.call("#read_int2", element, functions.zone())
+                                : read(functions, element, type.element()));
             case OPAQUE, RECORD, UNKNOWN -> {
                 if (type.isCitext()) {
                     yield Core.relabel(text, type);
@@ -143,6 +150,11 @@ public final class TextForms {
     private static boolean readsAnyNumeral(Functions functions, SqlType type) {
         return (type.kind().isInteger() || type.is(Kind.NUMERIC) || type.is(Kind.OID))
                 && functions.catalog().sourceVersion() >= Numerals.SINCE;
+    }
+
+    /** Every version reads those of an {@code int2vector} as decimal digits alone. */
+    private static boolean hasPlainElements(SqlType type) {
+        return type.isVector() && type.element().is(Kind.INT2);
     }
 
     /** Reads what PostgreSQL printed. */

@@ -59,7 +59,8 @@ final class TextFunctions {
         table.scalar("chr(int4) text").java((Long code) -> Texts.character(code));
         table.scalar("to_hex(int4) text").java((Long number) -> Integer.toHexString(number.intValue()));
         table.scalar("to_hex(int8) text").java((Long number) -> Long.toHexString(number));
-        table.scalar("quote_ident(text) text").java((String s) -> Texts.quoteIdentifier(s));
+        table.scalar("quote_ident(text)").as("\"#quote_ident\"($1, \"#quotes_all\"())");
+        table.scalar("#quote_ident(text, bool) text").java((String s, Boolean all) -> Texts.quoteIdentifier(s, all));
         table.scalar("quote_literal(text) text").java((String s) -> Texts.quoteLiteral(s));
         table.scalar("quote_literal(any)").as("quote_literal($1::text)");
         table.scalar("quote_nullable(any)").as("coalesce(quote_literal($1), 'NULL')");
@@ -81,9 +82,11 @@ final class TextFunctions {
                 .java((List<@Nullable String> parts, String separator) ->
                         Texts.join(parts.stream().filter(Objects::nonNull).toList(), separator));
         table.scalar("format(text, any...)")
-                .by(site -> site.call("#format", site.at(0), Core.array(SqlType.TEXT, printed(site, 1))));
-        table.scalar("#format(text, text[]) text")
-                .java((String pattern, List<@Nullable String> values) -> Texts.format(pattern, values));
+                .by(site -> site.call(
+                        "#format", site.at(0), Core.array(SqlType.TEXT, printed(site, 1)), site.call("#quotes_all")));
+        table.scalar("#format(text, text[], bool) text")
+                .java((String pattern, List<@Nullable String> values, Boolean all) ->
+                        Texts.format(pattern, values, all));
     }
 
     private static void slicing(FunctionTable table) {

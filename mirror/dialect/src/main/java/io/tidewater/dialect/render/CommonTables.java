@@ -165,7 +165,8 @@ final class CommonTables {
                 .collect(Collectors.joining());
     }
 
-    private String part(String query) {
+    /** Has the query computed before the statement's body. */
+    String part(String query) {
         String name = "p" + partings++;
         parted.add(name + " AS MATERIALIZED (" + query + ")");
         return "SELECT * FROM " + name;

@@ -202,12 +202,13 @@ public final class PlanWriter {
     private Optional<String> stopping(Plan.Select select, CommonTable recursion) {
         if (Rounds.suit(select, recursion)) {
             return Optional.of(inRounds(select, recursion));
-        } else if (!Prefixes.canRepeat(statement, recursion)) {
+        } else if (!Prefixes.canRepeat(statement)) {
             return Optional.empty();
         }
         var prefixes = new Prefixes(recursion, attempt);
         commonTables.define(prefixes.table());
-        return Optional.of(select(prefixes.rewrite(select)));
+        String query = select(prefixes.rewrite(select));
+        return Optional.of(Prefixes.canBeOvertaken(statement, recursion) ? commonTables.part(query) : query);
     }
 
     private String inRounds(Plan.Select select, CommonTable recursion) {

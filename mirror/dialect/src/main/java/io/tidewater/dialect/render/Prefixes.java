@@ -65,16 +65,25 @@ public final class Prefixes {
         return failure.state() == SqlState.PROGRAM_LIMIT_EXCEEDED && TOO_SHORT.equals(failure.getMessage());
     }
 
-    /** It must not act, nor have a UNION ALL, whose other side could send rows ahead of the failure. */
-    static boolean canRepeat(Plan statement, CommonTable recursion) {
+    /** It must not act. */
+    static boolean canRepeat(Plan statement) {
+        return steps(statement)
+                .noneMatch(step -> step.expressions().stream().anyMatch(each -> each.contains(Prefixes::acts)));
+    }
+
+    /** Whether the other side of a set operation could send rows ahead of the failure, unless the query is computed first. */
+    static boolean canBeOvertaken(Plan statement, CommonTable recursion) {
+        return steps(statement)
+                .anyMatch(step -> step instanceof Plan.Combination
+                        && !step.equals(recursion.plan())
+                        && step.commonTables().contains(recursion));
+    }
+
+    private static Stream<Plan> steps(Plan statement) {
         List<Plan> steps = new ArrayList<>();
         statement.walk(steps::add);
         statement.commonTables().forEach(table -> table.plan().walk(steps::add));
-        return steps.stream()
-                .noneMatch(step -> (step instanceof Plan.Combination
-                                && !step.equals(recursion.plan())
-                                && step.commonTables().contains(recursion))
-                        || step.expressions().stream().anyMatch(each -> each.contains(Prefixes::acts)));
+        return steps.stream();
     }
 
     private static boolean acts(Expr value) {

@@ -200,7 +200,7 @@ public final class Texts {
         return (text.contains("\\") ? "E" : "") + Quoting.literal(text.replace("\\", "\\\\"));
     }
 
-    public static String format(String pattern, List<@Nullable String> arguments) {
+    public static String format(String pattern, List<@Nullable String> arguments, boolean quoteAll) {
         var out = new StringBuilder();
         Matcher specifier = SPECIFIER.matcher(pattern);
         int next = 0;
@@ -214,7 +214,7 @@ public final class Texts {
             if (next < 1 || next > arguments.size()) {
                 throw new PgException(SqlState.INVALID_PARAMETER_VALUE, "too few arguments for format()");
             }
-            String text = formatted(specifier.group(4), arguments.get(next - 1));
+            String text = formatted(specifier.group(4), arguments.get(next - 1), quoteAll);
             int width = Math.max(length(text), Integer.parseInt("0" + specifier.group(3)));
             Work.charge(BYTES_PER_BUILT_CHARACTER * (long) width);
             checkLength(out.append(pad(text, width, " ", specifier.group(2).isEmpty()))
@@ -223,7 +223,7 @@ public final class Texts {
         return specifier.appendTail(out).toString();
     }
 
-    private static String formatted(String type, @Nullable String value) {
+    private static String formatted(String type, @Nullable String value, boolean quoteAll) {
         return switch (type) {
             case "s" -> Objects.requireNonNullElse(value, "");
             case "L" -> value == null ? "NULL" : quoteLiteral(value);
@@ -232,7 +232,7 @@ public final class Texts {
                     throw new PgException(
                             SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
                 }
-                yield quoteIdentifier(value);
+                yield quoteIdentifier(value, quoteAll);
             }
             case "*" -> throw PgException.unsupported("a width from an argument in format()");
             default ->
@@ -251,8 +251,8 @@ public final class Texts {
         return new PgException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
     }
 
-    public static String quoteIdentifier(String name) {
-        return QUOTED_WORDS.contains(name) ? Quoting.identifier(name) : Quoting.identifierIfNeeded(name);
+    public static String quoteIdentifier(String name, boolean always) {
+        return always || QUOTED_WORDS.contains(name) ? Quoting.identifier(name) : Quoting.identifierIfNeeded(name);
     }
 
     /** In the largest unit of which there are at least ten. */

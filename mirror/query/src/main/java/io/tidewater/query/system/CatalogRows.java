@@ -131,9 +131,9 @@ public final class CatalogRows {
             case "pg_depend" -> {
                 addOwnObjects(out);
                 types().addDependencies(out);
-                new ViewDependencies(tables, views).addDependencies(out);
+                viewDependencies().addDependencies(out);
             }
-            case "pg_rewrite" -> new ViewDependencies(tables, views).addRules(out);
+            case "pg_rewrite" -> viewDependencies().addRules(out);
             case "pg_attrdef" -> addGenerations(out);
             case "tidewater_generations" -> tables.forEach(each -> addDeclaredGenerations(each, out));
             case "pg_am" -> {
@@ -231,13 +231,11 @@ public final class CatalogRows {
 
     /** A sentence for each view, column or foreign key that the user is granted, and that no dump could restore. */
     public List<String> leftOutOfDumps() {
-        Stream<String> ofViews = new ViewDependencies(tables, views)
-                .unrestorable().stream()
-                        .map(view -> new QualifiedName(
-                                        view.heading().namespace(),
-                                        view.heading().name())
-                                .printed())
-                        .map("dumps leave out the view %s, since they lack something that it uses"::formatted);
+        Stream<String> ofViews = viewDependencies().unrestorable().stream()
+                .map(view -> new QualifiedName(
+                                view.heading().namespace(), view.heading().name())
+                        .printed())
+                .map("dumps leave out the view %s, since they lack something that it uses"::formatted);
         Stream<String> ofColumns = tables.stream()
                 .flatMap(table -> new Mirrored(table, false)
                         .computedColumns().stream()
@@ -266,6 +264,10 @@ public final class CatalogRows {
 
     private TypeRows types() {
         return new TypeRows(Stream.concat(tables.stream(), feeds.stream()).toList(), views, domains());
+    }
+
+    private ViewDependencies viewDependencies() {
+        return new ViewDependencies(tables, views, types().names());
     }
 
     private Domains domains() {

@@ -1,5 +1,7 @@
 package io.tidewater.query.system;
 
+import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.Token;
 import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
@@ -9,17 +11,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Describes what one user's views depend on. By that pg_dump orders them, and leaves out those that it could not restore. */
 final class ViewDependencies {
     private final List<SourceView> views;
+    private final Set<QualifiedName> types;
     private final Map<Long, TableSchema> tables = new HashMap<>();
 
     /** Of tables and views, by their oids at the source. */
     private final Map<Long, Integer> ids = new HashMap<>();
 
-    ViewDependencies(List<TableSchema> readable, List<SourceView> views) {
+    /** @param types those of the source's own that the catalog has */
+    ViewDependencies(List<TableSchema> readable, List<SourceView> views, Set<QualifiedName> types) {
         this.views = views;
+        this.types = types;
         readable.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
         tables.forEach((oid, table) -> ids.put(oid, table.id()));
         views.forEach(view -> ids.put(view.oid(), view.id()));
@@ -59,10 +65,11 @@ final class ViewDependencies {
     /** The source's oids of the relations that need nothing but each other. */
     private Set<Long> selfContained() {
         Set<Long> whole = new HashSet<>(ids.keySet());
+        views.stream().filter(this::isIncomplete).forEach(view -> whole.remove(view.oid()));
         for (boolean shrunk = true; shrunk; ) {
             shrunk = false;
             for (SourceView view : views) {
-                if (isIncomplete(view) || inputs(view).stream().anyMatch(input -> !whole.contains(input.oid()))) {
+                if (inputs(view).stream().anyMatch(input -> !whole.contains(input.oid()))) {
                     shrunk |= whole.remove(view.oid());
                 }
             }
@@ -73,9 +80,33 @@ final class ViewDependencies {
     private boolean isIncomplete(SourceView view) {
         return inputs(view).stream().anyMatch(this::lacksColumn)
                 || view.definition()
+                        .flatMap(SourceView.Definition::query)
+                        .filter(this::lacksType)
+                        .isPresent()
+                || view.definition()
                         .filter(it ->
                                 it.omission().isPresent() || it.ownRoutine().isPresent())
                         .isPresent();
+    }
+
+    /** The source prints a cast with {@code ::}, and a type that is not built in with its schema. */
+    private boolean lacksType(String query) {
+        List<Token> tokens = query.contains("::") ? Lexer.tokenize(query) : List.of();
+        return IntStream.range(0, tokens.size() - 3)
+                .filter(i -> tokens.get(i).isSymbol("::") && tokens.get(i + 2).isSymbol("."))
+                .mapToObj(i -> new QualifiedName(
+                        tokens.get(i + 1).text(), tokens.get(i + 3).text()))
+                .anyMatch(name -> !types.contains(name) && !comesWithOthers(name));
+    }
+
+    /** Whether every database has the type, or it is that of a relation's rows. */
+    private boolean comesWithOthers(QualifiedName name) {
+        return name.schema().matches("pg_catalog|information_schema")
+                || tables.values().stream()
+                        .anyMatch(table -> name.equals(new QualifiedName(table.namespace(), table.name())))
+                || views.stream()
+                        .anyMatch(view -> name.equals(new QualifiedName(
+                                view.heading().namespace(), view.heading().name())));
     }
 
     private boolean lacksColumn(SourceView.Input input) {

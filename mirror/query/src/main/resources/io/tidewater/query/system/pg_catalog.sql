@@ -582,7 +582,7 @@ CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 
 CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text RETURN (
   SELECT
-    max(constraint_definition)
+    "#as_printed" (max(constraint_definition))
   FROM
     (
       SELECT
@@ -607,11 +607,13 @@ CREATE FUNCTION pg_get_indexdef(oid) RETURNS text RETURN pg_get_indexdef($1, 0, 
 
 CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURNS text RETURN (
   SELECT
-    max(
-      CASE
-        WHEN $2 = 0 THEN index_definition
-        WHEN ordinal = $2 THEN quoted_column
-      END
+    "#as_printed" (
+      max(
+        CASE
+          WHEN $2 = 0 THEN index_definition
+          WHEN ordinal = $2 THEN quoted_column
+        END
+      )
     )
   FROM
     pg_catalog.tidewater_key_columns
@@ -619,9 +621,9 @@ CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURNS text RETURN (
     index_oid = $1
 );
 
-CREATE FUNCTION pg_get_expr(text, oid) RETURNS text RETURN $1;
+CREATE FUNCTION pg_get_expr(text, oid) RETURNS text RETURN "#as_printed" ($1);
 
-CREATE FUNCTION pg_get_expr(text, oid, bool) RETURNS text RETURN $1;
+CREATE FUNCTION pg_get_expr(text, oid, bool) RETURNS text RETURN pg_get_expr($1, $2);
 
 CREATE FUNCTION pg_relation_is_publishable (oid) RETURNS bool RETURN false;
 
@@ -697,7 +699,7 @@ END;
 
 CREATE FUNCTION pg_get_viewdef(regclass) RETURNS text RETURN (
   SELECT
-    max(query)
+    "#as_printed" (max(query))
   FROM
     pg_catalog.tidewater_view_queries
   WHERE

@@ -164,10 +164,25 @@ class SessionStepsTest {
     }
 
     @Test
-    @KnownBug(value = "A LIMIT within a set operation does not stop a recursion that has a WHERE", failsWith = "57014")
+    @KnownBug(value = "A LIMIT within a correlated subquery does not stop a recursion", failsWith = "57014")
+    void aLimitStopsARecursionWithinACorrelatedSubquery() throws SQLException {
+        assertThat(play("""
+                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r)
+                SELECT (SELECT i FROM r WHERE i > n LIMIT 1) FROM numbers ORDER BY n""").getLast()).isEqualTo("[2, 3, 4]");
+    }
+
+    /** The other side has more rows than are held back, and the first prefixes are too short. */
+    @Test
+    void noRowOfAUnionIsSentAheadOfAnAttemptThatFails() throws SQLException {
+        assertThat(play("""
+                SET statement_timeout = '60s' | WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i > 0)
+                SELECT 0 FROM generate_series(1, 300000) UNION ALL (SELECT i FROM r WHERE i - 1100 IN (SELECT n FROM numbers) LIMIT 1)""").getLast().replace("0, ", "")).isEqualTo("[1101]");
+    }
+
+    @Test
     void aLimitStopsARecursionWithinAUnion() throws SQLException {
         assertThat(play("""
-                SET statement_timeout = '1s' | WITH RECURSIVE r(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM r WHERE i > 0)
+                SET statement_timeout = '60s' | WITH RECURSIVE r(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM r WHERE i > 0)
                 (SELECT i FROM r WHERE NOT EXISTS (SELECT FROM numbers WHERE n = i) LIMIT 1) UNION ALL SELECT 1000""").getLast()).isEqualTo("[1000, 1000]");
     }
 

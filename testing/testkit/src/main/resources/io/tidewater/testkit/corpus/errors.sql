@@ -142,3 +142,7 @@ SELECT array_replace(ARRAY[name], 'x' COLLATE "C", 'y') < ARRAY['a' COLLATE "POS
 SELECT array_to_string(ARRAY[name], ',', 'x' COLLATE "C") < 'a' COLLATE "POSIX" FROM customers
 SELECT nullif(name, 'x' COLLATE "default") < 'a' COLLATE "POSIX" FROM customers
 SELECT array_remove(ARRAY[name], 'x' COLLATE "default") < ARRAY['a' COLLATE "POSIX"] FROM customers
+SELECT unnest(ARRAY[a, b]) IN (1, id) FROM pairs
+SELECT unnest(ARRAY[a, b]) NOT IN (1, 2, id) FROM pairs
+SELECT id IN (1, 2, unnest(ARRAY[a, b])) FROM pairs
+SELECT id IN (a, generate_series(1, 2)) FROM pairs

@@ -208,3 +208,8 @@ SELECT id, (WITH w AS (SELECT unnest(ARRAY[9, id, 0]) AS e FROM pairs q WHERE q.
 SELECT id, (WITH w AS (SELECT g + p.id AS e FROM (SELECT generate_series(9, 1, -1) AS g LIMIT 1) s) SELECT a.e + b.e FROM w a, w b) FROM pairs p
 SELECT id, (WITH w AS (SELECT array_agg(id) AS ids, array_agg(-id) AS negated FROM pairs q WHERE q.id <= p.id) SELECT a.ids[1] + b.negated[1] FROM w a, w b) FROM pairs p
 SELECT id, (WITH w AS (SELECT id, first_value(id) OVER (ORDER BY id RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS v FROM pairs q WHERE q.id <= p.id) SELECT sum(a.v + b.id) FROM w a, w b) FROM pairs p
+SELECT unnest(ARRAY[a, b]) IN (1, 2) FROM pairs
+SELECT id IN (a, 3, generate_series(1, 2)) FROM pairs
+SELECT id, ARRAY(SELECT generate_series(1, 3) IN (a, b)) FROM pairs
+WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 1500) SELECT 0 UNION ALL (SELECT i FROM r JOIN pairs ON id + 1200 = i LIMIT 100)
+WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 15), l AS (SELECT i FROM r JOIN pairs ON id = i LIMIT 100) SELECT i FROM l EXCEPT SELECT a FROM pairs
