@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -399,6 +400,58 @@ class RareFormsIT {
         assertSame(
                 "SELECT pg_get_viewdef('public.spelt'::regclass)",
                 "SELECT pg_get_constraintdef(oid), pg_get_indexdef(conindid) FROM pg_constraint WHERE conname = 'states_pkey'");
+    }
+
+    @Test
+    void aRoutineOfTheSourcesOwnIsNeverTakenForABuiltInOne() throws SQLException {
+        change("""
+                CREATE SCHEMA own; CREATE EXTENSION hstore SCHEMA own; CREATE EXTENSION intarray SCHEMA own;
+                CREATE TYPE prio AS ENUM ('lo', 'hi'); CREATE DOMAIN own.day AS date;
+                CREATE TABLE jobs (id int PRIMARY KEY, a text, b varchar(9), d date, p prio, x numeric, ns int[]);
+                INSERT INTO jobs VALUES (1, 'a', NULL, '2026-01-05', 'lo', 2.5, '{1}');
+                CREATE FUNCTION own.concat(text, varchar) RETURNS text RETURN $1 || $2;
+                CREATE FUNCTION own.date_trunc(text, own.day, int = 0) RETURNS date RETURN $2;
+                CREATE FUNCTION own.round(float8, int) RETURNS int RETURN 0;
+                CREATE FUNCTION own.upper(text) RETURNS text RETURN 'own';
+                CREATE FUNCTION own.concat_ws(text, VARIADIC int[]) RETURNS text RETURN 'own';
+                CREATE FUNCTION own.alike(varchar, varchar) RETURNS bool RETURN true;
+                CREATE OPERATOR own.|| (LEFTARG = text, RIGHTARG = varchar, FUNCTION = own.concat);
+                CREATE OPERATOR own.= (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = own.alike);
+                CREATE FUNCTION own.caption(prio) RETURNS text RETURN 'own'; CREATE CAST (prio AS text) WITH FUNCTION own.caption;
+                CREATE FUNCTION own.as_json(prio) RETURNS json RETURN '1'::json; CREATE CAST (prio AS json) WITH FUNCTION own.as_json""");
+        Eventually.until(
+                "the routines are known",
+                () -> catchThrowableOfType(SQLException.class, () -> rows(live, "SELECT p::text FROM jobs")) != null);
+        String[] rivalled = Stream.of(
+                        "concat(a, b)",
+                        "date_trunc('month', d)",
+                        "round(id, 1)",
+                        "concat_ws('-', id, 2)",
+                        "a || b",
+                        "b = 'x'",
+                        "b IN ('x', 'y')",
+                        "b IN (SELECT b FROM jobs)",
+                        "b = ANY (ARRAY[b])",
+                        "nullif(b, b)",
+                        "CASE b WHEN b THEN 1 END",
+                        "b IS DISTINCT FROM b",
+                        "(SELECT count(*) FROM jobs JOIN jobs j USING (b))")
+                .map("SELECT %s FROM jobs"::formatted)
+                .toArray(String[]::new);
+
+        assertSame(rivalled);
+        assertRefused(
+                "SELECT p::text FROM jobs",
+                "SELECT ARRAY[p]::text[] FROM jobs",
+                "SELECT a || p FROM jobs",
+                "SELECT to_json(jobs) FROM jobs");
+        onBoth("SET search_path = public, own");
+        assertRefused(rivalled);
+        assertSame(
+                "SELECT concat(id, a), concat(p), pg_catalog.concat(a, b), a OPERATOR(pg_catalog.||) b, a || 'x', 'x' || 'y', upper(a) FROM jobs",
+                "SELECT round(x, 1), date_trunc('day', d::timestamp), concat_ws('-', a), a = 'a', 'x' = 'y', ns @> '{1}', id::text FROM jobs ORDER BY p");
+        onBoth("SET search_path = own, pg_catalog, public");
+        assertRefused("SELECT upper(a) FROM jobs");
     }
 
     private void change(String sql) throws SQLException {

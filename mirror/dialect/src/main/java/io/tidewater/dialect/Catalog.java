@@ -4,6 +4,7 @@ import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgwire.sql.NameRules;
+import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,6 +85,11 @@ public interface Catalog {
     }
 
     default List<Relation.Excluded> excludedColumns(Relation.Table table) {
+        return List.of();
+    }
+
+    /** The source's own routines of this name that the search path finds. */
+    default List<SourceRoutine> routines(String name) {
         return List.of();
     }
 

@@ -70,10 +70,10 @@ final class CallAnalyzer {
         } else if (name.equals("coalesce") && expressions.scope.arguments() == null) {
             arguments.forEach(argument -> ExpressionAnalyzer.refuseSets(argument, "COALESCE"));
         }
-        if (call.builtIn()) {
-            arguments.replaceAll(value -> CitextOperands.asText(functions, value));
-        } else if (FOUND_LIKE_OPERATORS.contains(name)) {
-            arguments.replaceAll(expressions::operand);
+        expressions.checkRivals(name.equals("nullif") ? "=" : name, arguments, call.builtIn());
+        if (FOUND_LIKE_OPERATORS.contains(name)) {
+            arguments.replaceAll(
+                    value -> call.builtIn() ? CitextOperands.asText(functions, value) : expressions.operand(value));
         }
         Node.Clauses clauses = call.clauses();
         Optional<Expr> special = clauses.equals(Node.Clauses.NONE)

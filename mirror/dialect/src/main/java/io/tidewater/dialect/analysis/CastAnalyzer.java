@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.Rivals;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.type.Kind;
@@ -66,14 +67,28 @@ final class CastAnalyzer {
                                 || expressions.scope.names().tables().isEmpty()))
                 .orElseThrow(name::unsupported);
         if (!name.array()) {
-            return modified(Casts.explicit(functions, expressions.analyze(cast.value()), type), name);
+            return modified(cast(cast.value(), type), name);
         }
         Expr array = cast.value() instanceof Node.ArrayOf(List<Node> elements)
-                ? expressions.array(type, expressions.all(elements))
-                : Casts.explicit(functions, expressions.analyze(cast.value()), type.array());
+                ? expressions.array(
+                        type,
+                        elements.stream().map(element -> operand(element, type)).toList())
+                : cast(cast.value(), type.array());
         return name.modifiers().isEmpty()
                 ? array
                 : Expr.Each.of(array, element -> Casts.toExactly(functions, modified(element, name), type));
+    }
+
+    private Expr cast(Node value, SqlType type) {
+        return Casts.explicit(functions, operand(value, type), type);
+    }
+
+    private Expr operand(Node node, SqlType target) {
+        Expr value = expressions.analyze(node);
+        if (expressions.followsPath()) {
+            Rivals.checkCast(functions, value.type(), target);
+        }
+        return value;
     }
 
     private Expr modified(Expr value, TypeName name) {

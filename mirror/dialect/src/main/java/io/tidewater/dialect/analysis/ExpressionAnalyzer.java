@@ -10,6 +10,7 @@ import io.tidewater.dialect.function.Coercion;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
+import io.tidewater.dialect.function.Rivals;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -402,13 +403,27 @@ final class ExpressionAnalyzer {
         return scope.arguments() == null && !analysis.views.isInside();
     }
 
+    /** See {@link Rivals}. A view records the routines that it uses. */
+    void checkRivals(String name, List<Expr> arguments, boolean builtIn) {
+        if (followsPath()) {
+            Rivals.checkCall(functions, name, arguments, builtIn);
+        }
+    }
+
+    /** The {@code =} that a construct implies. */
+    Expr equalIn(String construct, Expr left, Expr right) {
+        checkRivals("=", List.of(left, right), false);
+        return Comparisons.compare(
+                functions, Comparison.EQUAL, operandOf(construct, left), operandOf(construct, right));
+    }
+
     /** A value as an operator takes it. */
     Expr operand(Expr value) {
         return followsPath() ? CitextOperands.onPath(functions, value) : value;
     }
 
     /** A value as the {@code =} that a construct implies takes it. */
-    Expr operandOf(String construct, Expr value) {
+    private Expr operandOf(String construct, Expr value) {
         return scope.arguments() == null && analysis.views.isInside()
                 ? CitextOperands.unlessCitext(value, construct)
                 : operand(value);
@@ -429,10 +444,7 @@ final class ExpressionAnalyzer {
         boolean decided = false;
         for (Node.When branch : choice.branches()) {
             Expr test = analysis.part(decided, () -> analyze(branch.condition()));
-            Expr holds = subject == null
-                    ? condition(test, "CASE/WHEN")
-                    : Comparisons.compare(
-                            functions, Comparison.EQUAL, operandOf("CASE", subject), operandOf("CASE", test));
+            Expr holds = subject == null ? condition(test, "CASE/WHEN") : equalIn("CASE", subject, test);
             conditions.add(holds);
             boolean never = (holds instanceof Expr.Constant && !holds.equals(Core.TRUE)) || test.isNull();
             results.add(analysis.part(decided || never, () -> analyze(branch.result())));

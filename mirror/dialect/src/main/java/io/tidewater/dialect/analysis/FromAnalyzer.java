@@ -6,7 +6,6 @@ import io.tidewater.dialect.function.ArrayFunctions;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
-import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Comparison;
@@ -391,12 +390,7 @@ final class FromAnalyzer {
             NamedValue first = shared(left, name, "left");
             NamedValue second = shared(right, name, "right");
             List<Expr> both = List.of(first.value(), second.value());
-            ExpressionAnalyzer operands = analysis.expressions(Scope.TOP);
-            on.add(Comparisons.compare(
-                    functions,
-                    Comparison.EQUAL,
-                    operands.operandOf("USING", first.value()),
-                    operands.operandOf("USING", second.value())));
+            on.add(analysis.expressions(Scope.TOP).equalIn("USING", first.value(), second.value()));
             SqlType common = Coercion.common(functions, "JOIN/USING", both).plain();
             int modifier = first.modifier() == second.modifier()
                             && first.value()

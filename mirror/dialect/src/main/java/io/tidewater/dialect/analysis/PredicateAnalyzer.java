@@ -51,6 +51,9 @@ final class PredicateAnalyzer {
         }
         List<Expr> values = expressions.all(operands);
         try {
+            if (values.size() == 1) {
+                expressions.checkRivals(operator.symbol(), values, builtIn);
+            }
             Expr result = values.size() == 2
                     ? apply(operator.symbol(), values.getFirst(), values.getLast())
                     : functions.call(operator.symbol(), values.getFirst());
@@ -103,6 +106,7 @@ final class PredicateAnalyzer {
     }
 
     private Expr isDistinct(Expr left, Expr right) {
+        checkRivals("=", left, right);
         return Comparisons.isDistinct(functions, operand(left), operand(right));
     }
 
@@ -115,6 +119,11 @@ final class PredicateAnalyzer {
         List<Expr> value = operands(row(test.value()));
         if (!(test.value() instanceof Node.Row)) {
             List<Expr> list = operands(expressions.all(test.list()));
+            for (Expr candidate : list) {
+                // NOT IN comes here too.
+                checkRivals("=", value.getFirst(), candidate);
+                checkRivals("<>", value.getFirst(), candidate);
+            }
             Expr among = Comparisons.among(
                     functions,
                     test.list().size() > 1 ? Choices.once(value.getFirst()) : value.getFirst(),
@@ -155,10 +164,11 @@ final class PredicateAnalyzer {
             any = comparison.isPresent()
                             && value.size() == 1
                             && (!value.getFirst().type().is(Kind.ARRAY) || comparison.get() == Comparison.EQUAL)
-                    ? anyRow(value.getFirst(), comparison.get(), query)
+                    ? anyRow(value.getFirst(), test.operator(), comparison.get(), query)
                     : anyRow(query, decisive, comparison.isPresent() ? value : List.of());
         } else {
             Expr array = array(value.getFirst(), expressions.analyze(test.set()), comparison.isPresent());
+            checkRivals(test.operator(), value.getFirst(), Expr.Element.of(array));
             any = comparison.equals(Optional.of(Comparison.EQUAL)) && value.size() == 1
                     ? Comparisons.inArray(functions, Choices.once(value.getFirst()), array)
                     : Comparisons.some(array, element -> decisive.apply(List.of(element)));
@@ -180,11 +190,12 @@ final class PredicateAnalyzer {
         return expressions.followsPath() ? CitextOperands.eachOnPath(functions, array) : array;
     }
 
-    private Expr anyRow(Expr value, Comparison comparison, Query query) {
+    private Expr anyRow(Expr value, String symbol, Comparison comparison, Query query) {
         Rows rows = expressions.rows(query);
         if (rows.columns().size() != 1) {
             throw new PgException(SqlState.SYNTAX_ERROR, "subquery has too many columns");
         }
+        checkRivals(symbol, value, rows.values().getFirst());
         List<Expr> keys = Comparisons.keys(
                 functions, comparison, value, operand(rows.values().getFirst()));
         return new Expr.Subquery(Form.ANY, rows.project(List.of(keys.getLast())), keys.getFirst(), comparison);
@@ -237,6 +248,10 @@ final class PredicateAnalyzer {
         }
     }
 
+    private void checkRivals(String symbol, Expr left, Expr right) {
+        expressions.checkRivals(symbol, List.of(left, right), builtIn);
+    }
+
     private Expr operand(Expr value) {
         return builtIn ? CitextOperands.asText(functions, value) : expressions.operand(value);
     }
@@ -246,6 +261,7 @@ final class PredicateAnalyzer {
     }
 
     private Expr apply(String symbol, Expr first, Expr second) {
+        checkRivals(symbol, first, second);
         if (symbol.equals("||")) {
             // Citext has no such operator, so the path decides nothing.
             return functions.call(symbol, first, second);

@@ -27,7 +27,7 @@ final class Resolution {
     private Resolution() {}
 
     static Overload choose(String name, List<Overload> overloads, List<SqlType> types) {
-        boolean operator = !Character.isLetter(name.charAt(0)) && name.chars().noneMatch(Character::isLetter);
+        boolean operator = isOperator(name);
         if (overloads.isEmpty()) {
             throw PgException.unsupported(operator ? "operator " + name : "function " + name);
         }
@@ -68,6 +68,27 @@ final class Resolution {
             throw new PgException(SqlState.AMBIGUOUS_FUNCTION, describe(name, operator, types) + " is not unique");
         }
         return candidates.getFirst();
+    }
+
+    /** Whether one of the rivals fits the call, and none of the others is clearly better. */
+    static boolean mayChoose(String name, List<Overload> rivals, List<Overload> others, List<SqlType> types) {
+        if (rivals.stream().noneMatch(each -> fits(each, types))) {
+            return false;
+        }
+        try {
+            return rivals.contains(
+                    choose(name, Stream.concat(rivals.stream(), others.stream()).toList(), types));
+        } catch (PgException _) {
+            return true;
+        }
+    }
+
+    private static boolean isOperator(String name) {
+        return name.chars().noneMatch(Character::isLetter);
+    }
+
+    static String describe(String name, List<SqlType> types) {
+        return describe(name, isOperator(name), types);
     }
 
     static PgException missing(String name, boolean operator, List<SqlType> types) {

@@ -72,7 +72,7 @@ public sealed interface Node {
 
     record Collate(Node value, @Nullable String schema, String collation) implements Node {}
 
-    /** A call of a function, aggregate or window function. It is {@code builtIn} if it names the {@code min} or {@code max} of {@code pg_catalog}. */
+    /** A call of a function, aggregate or window function. It is {@code builtIn} if the query names it as one of {@code pg_catalog}. */
     record Call(String name, List<Node> arguments, Clauses clauses, int offset, boolean builtIn) implements Node {
         Call(String name, List<Node> arguments, Clauses clauses, int offset) {
             this(name, arguments, clauses, offset, false);

@@ -204,7 +204,7 @@ final class OperandParser {
             return new Node.Name(parts, offset);
         }
         boolean isExtreme = parts.size() == 2 && Set.of("min", "max").contains(parts.getLast());
-        boolean builtIn = isExtreme && parts.getFirst().equals("pg_catalog");
+        boolean builtIn = parts.size() == 2 && parts.getFirst().equals("pg_catalog");
         if (parts.size() == 2
                 && parts.getFirst().equals(parts.getLast().startsWith("_pg_") ? "information_schema" : "pg_catalog")
                 && !Set.of("coalesce", "nullif", "greatest", "least").contains(parts.getLast())) {

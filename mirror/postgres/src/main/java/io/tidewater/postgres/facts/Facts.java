@@ -28,6 +28,7 @@ public final class Facts {
                 Unhurried.comments(),
                 Unhurried.foreignKeys(),
                 Unhurried.domains(),
+                Unhurried.routines(),
                 new UsedCollations(links, published),
                 new PredefinedCollations(links, published));
     }

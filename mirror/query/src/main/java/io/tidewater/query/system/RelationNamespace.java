@@ -19,6 +19,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
@@ -47,6 +48,7 @@ public final class RelationNamespace {
     private final MirroredViews views;
     private final SourceNames sourceNames;
     private final AwaitedNames awaited;
+    private final Map<String, List<SourceRoutine>> routines;
     private final Collations collations;
     private final SourceServer server;
     private final Supplier<Set<QualifiedName>> types;
@@ -133,6 +135,13 @@ public final class RelationNamespace {
         }
 
         @Override
+        public List<SourceRoutine> routines(String name) {
+            return namespace.routines.getOrDefault(name, List.of()).stream()
+                    .filter(path::finds)
+                    .toList();
+        }
+
+        @Override
         public boolean appliesFilters(Relation.Table table) {
             return namespace.mirrored(table) != null;
         }
@@ -170,6 +179,7 @@ public final class RelationNamespace {
                 new TypeRows(tables, List.copyOf(views.all()), new Domains(database, tables, views.all())).names());
         sourceNames = SourceNames.of(database);
         awaited = AwaitedNames.of(database);
+        routines = SourceRoutine.byName(database);
         server = SourceServer.of(database);
         collations = CollationAttributes.of(database);
         // Tables come last, so that one whose own name ends in $changes hides the feed and not the reverse.

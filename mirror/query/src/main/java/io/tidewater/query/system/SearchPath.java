@@ -3,6 +3,7 @@ package io.tidewater.query.system;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.table.schema.SourceRole;
+import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -52,6 +53,15 @@ public record SearchPath(List<String> named, SourceRole role) {
         return named.stream()
                 .map(name -> name.equals(USER) ? role.actsAs() : name)
                 .filter(role.closedSchemas()::contains);
+    }
+
+    /** Whether the routine may be a candidate for a call by its bare name. Of two alike, only the earlier is. */
+    boolean finds(SourceRoutine routine) {
+        List<String> schemas = withImplicit();
+        int place = schemas.indexOf(routine.schema());
+        return routine.repeatsBuiltIn()
+                ? place >= 0 && place < schemas.indexOf(SystemSchema.PG_CATALOG)
+                : place >= 0 || isUnknown();
     }
 
     /** With {@code pg_catalog} first, unless the path gives it another place. */
