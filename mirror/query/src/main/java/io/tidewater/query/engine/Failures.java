@@ -58,6 +58,10 @@ public final class Failures {
         return new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "%s is larger than %d MB".formatted(what, limit >> 20));
     }
 
+    static PgException nestedTooDeeply() {
+        return new PgException(SqlState.STATEMENT_TOO_COMPLEX, "a value is nested too deeply");
+    }
+
     static PgException shuttingDown() {
         return new PgException(SqlState.ADMIN_SHUTDOWN, "the query node is shutting down");
     }

@@ -51,7 +51,13 @@ final class JavaCalls {
                 function.name(),
                 function.parameters().stream().map(JavaCalls::duckType).toList(),
                 duckType(function.result()),
-                (arguments, result) -> new JavaCalls(function, arguments, result).run());
+                (arguments, result) -> {
+                    try {
+                        new JavaCalls(function, arguments, result).run();
+                    } catch (StackOverflowError _) {
+                        throw Engine.carry(Failures.nestedTooDeeply());
+                    }
+                });
     }
 
     private static DuckType duckType(JavaFunction.Carrier carrier) {

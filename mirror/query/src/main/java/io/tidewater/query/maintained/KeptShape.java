@@ -308,6 +308,8 @@ public final class KeptShape implements Upkeep.Listener {
         } catch (RuntimeException e) {
             why = Optional.of(
                     e instanceof ArithmeticException ? "a total does not fit 64 bits" : String.valueOf(e.getMessage()));
+        } catch (StackOverflowError _) {
+            why = Optional.of("a value is nested too deeply");
         } finally {
             lookedForCheckpoint = why.isEmpty();
             why.ifPresent(this::dropped);

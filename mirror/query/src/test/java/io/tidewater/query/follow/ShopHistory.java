@@ -291,6 +291,28 @@ public final class ShopHistory {
         written.publish(0);
     }
 
+    /** Creates the table {@code documents}, which never changes, with one row. */
+    public void putDocument(int owner, String jsonb) {
+        int table = tables.size() + 100;
+        List<Column> columns = List.of(
+                new Column(1, "id", ColumnType.of(Kind.INTEGER), false),
+                new Column(2, "owner", ColumnType.of(Kind.INTEGER), false),
+                new Column(3, "body", ColumnType.other("jsonb"), false));
+        written.define(new TableSchema(table, 1, "public", "documents", columns, List.of(1)));
+        written.begin();
+        written.change(
+                table,
+                "insert",
+                Map.of(
+                        1,
+                        new Value.OfLong(1),
+                        2,
+                        new Value.OfLong(owner),
+                        3,
+                        new Value.OfBytes(jsonb.getBytes(UTF_8))));
+        written.publish(0);
+    }
+
     public void beginCopyOfOrders() {
         written.beginCopy(tables.get(2).id);
         written.publish(0);

@@ -131,6 +131,18 @@ class ShapeLimitsTest {
     }
 
     @Test
+    void aValueThatIsNestedTooDeeplyCostsOnlyItsShape() throws SQLException {
+        history.putDocument(LARGE, "[".repeat(10_000) + "]".repeat(10_000));
+        start(1 << 30, 1);
+        String sql = "SELECT count(*) FROM documents WHERE owner = ?::int AND body > '[0]'";
+
+        Eventually.until("it is dropped", () -> {
+            assertThat(outcome(live, sql, List.of(NOBODY))).containsExactly("0");
+            return hasReason("nested too deeply");
+        });
+    }
+
+    @Test
     void longListsOfParametersAreNotRemembered() throws SQLException {
         start(1 << 30, 1_000_000);
 
