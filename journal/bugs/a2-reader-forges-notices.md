@@ -32,4 +32,4 @@ Those were followed. Two other ways [made capture ignore real DDL](genuine-notic
 
 **Tried to break it,** once unproven notices were doubted. On 15, a crash after DDL that capture had read caused no copy. Unread DDL at a crash had its tables copied, even for a new empty partition or a `GRANT` of a column.
 DDL that was unread at an upgrade from 0.3.0 caused no copy, on 15, and on 18 across a crash. No new forgery was tried.
-`ForgeryAcrossACrashTest` no longer demands that a table keeps its id across a crash with an unread notice. That is the cost above, and it checks the answers instead.
+`ForgeryAcrossACrashTest` no longer demands that a table keeps its id across a crash with an unread notice. That is the cost above, and it made the test weaker on ids, though it checks the answers instead. The strict form is `ddlFromBeforeItCopiesNothing`, a known bug.

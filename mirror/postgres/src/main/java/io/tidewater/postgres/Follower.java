@@ -119,7 +119,7 @@ final class Follower implements AutoCloseable {
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
         this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper);
         this.readers = readers;
-        this.upkeep = new Upkeep(catalog, new StoredRows(mirrorWriter, this::atLastCommit));
+        this.upkeep = new Upkeep(catalog, new StoredRows(mirrorWriter, this::atLastCommit), housekeeper::announceView);
         this.auditor = new Auditor(context.config(), database, receipts, catalog, housekeeper, new Published());
         boolean binary = !lessons.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);

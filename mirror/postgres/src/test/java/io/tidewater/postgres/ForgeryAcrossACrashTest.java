@@ -12,6 +12,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +51,16 @@ class ForgeryAcrossACrashTest {
         id = MirrorRig.table(rig.assertMirrored(), "t").id();
         forge();
         assertIsKept();
+    }
+
+    @Test
+    @KnownBug(value = "A crash loses the receipts of unread DDL", failsWith = "is copied")
+    void ddlFromBeforeItCopiesNothing() throws Exception {
+        rig.sql("ALTER TABLE t ADD n int DEFAULT 2");
+        crashAndResume();
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
+                .as("nothing is copied")
+                .isEqualTo(id);
     }
 
     @Test

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 
 /** DDL beside other DDL, open writers and copies. No change may be lost over it. */
 class MigrationTest extends OnEachVersion {
+    private static final String UPDATE_WHILE_UNLOGGED =
+            "ALTER TABLE part SET UNLOGGED; UPDATE t SET c = 2; ALTER TABLE part SET LOGGED";
+
     private static final String PARTED = """
             CREATE TABLE p (id int PRIMARY KEY, v int) PARTITION BY RANGE (id);
             CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (1000); INSERT INTO p VALUES (1, 0), (2, 0)""";
@@ -257,6 +260,107 @@ class MigrationTest extends OnEachVersion {
         Eventually.until("the values are new", () -> rig.contents().get("t").equals(List.of("1|100")));
         rig.sql("ALTER TABLE bag ADD m int");
         assertThat(MirrorRig.table(rig.assertMirrored(), "bag").id()).isEqualTo(bag);
+    }
+
+    @Test
+    @KnownBug(value = "DDL on a column just after VACUUM FULL could hide a rewrite", failsWith = "is copied")
+    void ddlStraightAfterVacuumFullCopiesNothing() {
+        rig.sql("CREATE TABLE bag (id serial); INSERT INTO bag DEFAULT VALUES");
+        rig.start();
+        int bag = MirrorRig.table(rig.settled(), "bag").id();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("VACUUM FULL bag", "DROP SEQUENCE bag_id_seq CASCADE", "ALTER TABLE bag ADD m int");
+        rig.startCapture();
+        assertThat(MirrorRig.table(rig.assertMirrored(), "bag").id())
+                .as("nothing is copied")
+                .isEqualTo(bag);
+    }
+
+    @Test
+    void ddlDoesNotHideAnUnseenRewriteLaterInItsTransaction() {
+        assumeTrue(version >= 17, "Older versions lack the setting");
+        rig.set("source.audit_interval", "1h");
+        String table = "CREATE TABLE # (id int PRIMARY KEY, c int); INSERT INTO # VALUES (1, 1)";
+        String define = "ALTER TABLE # ALTER c SET NOT NULL;";
+        String rewrite =
+                "SET LOCAL event_triggers = off; ALTER TABLE # ALTER c TYPE int USING c * 100; SET LOCAL event_triggers = on;";
+        Map<String, String> changes = Map.of(
+                "alone", define + rewrite,
+                "between", define + rewrite + "ALTER TABLE # ADD d int",
+                "followed", define + rewrite);
+        changes.keySet().forEach(name -> rig.sql(table.replace("#", name)));
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        changes.forEach((name, change) -> rig.sql(change.replace("#", name)));
+        rig.sql((table + ";" + rewrite).replace("#", "created"), "ALTER TABLE followed ADD d int");
+        rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    @Test
+    @KnownBug(value = "VACUUM FULL removes the only trace of such a rewrite", failsWith = "1|100")
+    void norDoesAVacuumAfterThatTransaction() {
+        assumeTrue(version >= 17, "Older versions lack the setting");
+        rig.set("source.audit_interval", "1h");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int); INSERT INTO t VALUES (1, 1)");
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql(
+                "ALTER TABLE t ALTER c SET NOT NULL; SET LOCAL event_triggers = off; ALTER TABLE t ALTER c TYPE int USING c * 100",
+                "VACUUM FULL t");
+        rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    @Test
+    void anUpdateUnderAnotherIdentityThatWentUnseenLeavesNoSurplusRow() {
+        rig.set("source.audit_interval", "1h");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, b int NOT NULL UNIQUE); INSERT INTO t VALUES (1, 1)");
+        rig.start();
+        rig.settled();
+        rig.unannounced(
+                "ALTER TABLE t REPLICA IDENTITY USING INDEX t_b_key; UPDATE t SET id = 2; ALTER TABLE t REPLICA IDENTITY DEFAULT");
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aPartitionThatIsMadeUnloggedUnseenTakesItsTableAway() {
+        mirrorAPartition();
+        rig.unannounced("ALTER TABLE part SET UNLOGGED; UPDATE t SET c = 2");
+        assertThat(rig.contents()).isEmpty();
+    }
+
+    @Test
+    void aPartitionThatWasUnloggedForAWhileIsRepaired() {
+        mirrorAPartition();
+        rig.unannounced(UPDATE_WHILE_UNLOGGED);
+        Eventually.until("the row is new", () -> rig.contents().get("t").equals(List.of("1|2")));
+    }
+
+    @Test
+    @KnownBug(value = "A partition that was unlogged for a while passes for vacuumed", failsWith = "its old rows")
+    void aPartitionThatWasUnloggedForAWhileIsNotServedAtTheNextCommit() {
+        mirrorAPartition();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unannounced(UPDATE_WHILE_UNLOGGED);
+        rig.tick();
+        long end = rig.endOfLog();
+        rig.startCapture();
+        rig.caughtUp();
+        Snapshot then = rig.at(end);
+        assertThat(then.tables()).as("its old rows").noneMatch(table -> MirrorRig.isReadable(then, table));
+    }
+
+    private void mirrorAPartition() {
+        rig.set("source.audit_interval", "1h");
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY, c int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF t DEFAULT;
+                INSERT INTO t VALUES (1, 1)""");
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
     }
 
     @Test

@@ -125,6 +125,38 @@ class ViewDescriptionTest extends OnEachVersion {
                 () -> query("above").isPresent());
     }
 
+    @Test
+    void aViewThatARenameOfASchemaExcludesUnseenHasNoText() throws Exception {
+        rig.sql("""
+                CREATE SCHEMA hidden; CREATE TABLE hidden.t (); CREATE SCHEMA a; CREATE SCHEMA b; CREATE SCHEMA c; CREATE SCHEMA d;
+                CREATE TABLE d.t (id int); CREATE VIEW moved AS SELECT 1""");
+        rig.set("source.exclude_tables", "hidden*.*");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        try (Connection slow = rig.connect()) {
+            slow.createStatement().execute("""
+                    BEGIN; CREATE VIEW a.v AS SELECT 1; ALTER VIEW moved SET SCHEMA c; CREATE VIEW above AS SELECT id FROM d.t WHERE id = 7""");
+            rig.sql(
+                    "ALTER SCHEMA a RENAME TO hidden_a; ALTER SCHEMA c RENAME TO hidden_c; ALTER SCHEMA d RENAME TO hidden_d");
+            slow.createStatement().execute("COMMIT; BEGIN; ALTER SCHEMA b RENAME TO hidden_b");
+            rig.sql("CREATE VIEW b.v AS SELECT 1");
+            slow.createStatement().execute("COMMIT");
+        }
+        long end = rig.endOfLog();
+        rig.startCapture();
+        rig.caughtUp();
+
+        assertThat(SourceView.all(rig.at(end).database()))
+                .allMatch(view ->
+                        view.definition().flatMap(SourceView.Definition::query).isEmpty());
+        Eventually.until(
+                "the excluded views have gone, and the other is described",
+                () -> SourceView.all(rig.published().database()).size() == 1
+                        && view("above").definition().isPresent());
+        assertThat(query("above")).isEmpty();
+    }
+
     private String firstType(String name) {
         return view(name).heading().columns().getFirst().type();
     }

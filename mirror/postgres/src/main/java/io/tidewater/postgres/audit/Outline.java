@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  *
  * @param key the primary key, even if the mirror cannot use it
  * @param makers by leaf, the transaction that made its file, or a later one
+ * @param counted the leaves whose rows have been counted, as by a rewrite that builds an index. {@code TRUNCATE} undoes that.
  * @param attached whether it is a partition now
  * @param detaching whether one of its partitions is being detached concurrently
  * @param columnWriters by number, the transactions that last wrote a column and gave it its stamp, for dropped ones too
@@ -40,6 +41,7 @@ record Outline(
         List<Integer> key,
         Map<Long, Long> files,
         Map<Long, Long> makers,
+        Set<Long> counted,
         boolean attached,
         boolean detaching,
         Map<Integer, List<Long>> columnWriters,
@@ -130,6 +132,15 @@ record Outline(
                 && columnNumbers.stream()
                         .map(columnWriters::get)
                         .allMatch(ids -> ids != null && writers.contains(ids.getLast()));
+    }
+
+    /** The numbers of the known columns that the makers of these leaves' files defined. A second write leaves a stamp as it is. */
+    Set<Integer> definedByMakersOf(Set<Long> leaves, SourceTable known) {
+        Set<Long> transactions = leaves.stream().map(makers::get).collect(Collectors.toSet());
+        return known.columns().stream()
+                .filter(column -> transactions.contains(column.stamp()))
+                .map(SourceColumn::number)
+                .collect(Collectors.toSet());
     }
 
     /** The numbers of the known columns whose definitions have been written since. */

@@ -44,6 +44,7 @@ final class Recheck implements AutoCloseable {
             Thread.ofPlatform().daemon().name("postgres-recheck").factory());
 
     private @Nullable CompletableFuture<List<Verdict>> round;
+    private long doubtsBeforeRound;
     private volatile long dueNanos = System.nanoTime();
 
     Recheck(ClusterConfig config, Database database, Catalog catalog, Copier.Requests requests, Auditor.Mirror mirror) {
@@ -60,7 +61,7 @@ final class Recheck implements AutoCloseable {
             round.join().forEach(verdict -> judge(verdict, onDifference));
             round = null;
             LOG.info(
-                    "{} tables from before the upgrade have yet to be compared",
+                    "{} tables have yet to be compared in full",
                     catalog.unproven().size());
         } else if (round == null && System.nanoTime() - dueNanos >= 0) {
             dueNanos = System.nanoTime() + PAUSE.toNanos();
@@ -68,6 +69,7 @@ final class Recheck implements AutoCloseable {
             tables.removeIf(table -> catalog.unfinished().containsKey(table.id()));
             Collections.shuffle(tables); // So that one which always fails keeps no other waiting.
             if (!tables.isEmpty()) {
+                doubtsBeforeRound = catalog.doubts();
                 round = CompletableFuture.supplyAsync(() -> compare(tables), thread);
             }
         }
@@ -79,10 +81,10 @@ final class Recheck implements AutoCloseable {
         if (table != catalog.find(table.source().oid()).orElse(null)) {
             return;
         }
-        if (verdict.same()) {
-            catalog.markProven(table);
-        } else {
+        if (!verdict.same()) {
             onDifference.accept(table);
+        } else if (catalog.doubts() == doubtsBeforeRound) {
+            catalog.markProven(table);
         }
     }
 
@@ -107,7 +109,7 @@ final class Recheck implements AutoCloseable {
             }
         } catch (RuntimeException e) {
             if (!thread.isShutdown()) {
-                LOG.warn("Comparing the tables from before the upgrade failed, and is tried again", e);
+                LOG.warn("Comparing tables in full failed, and is tried again", e);
             }
             dueNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
         }

@@ -190,12 +190,14 @@ final class UnseenDdl {
     /** A file never comes back. So if DDL that is on its way still found the known ones, nothing was rewritten before it. */
     private void suspectRewrite(MirroredTable table, Outline now, Supplier<Set<Long>> writers, long endOfCommit) {
         Map<Long, Long> replaced = catalog.files().replaced(table.source().leaves(), now.files());
-        Set<Integer> columns = now.redefined(table.source());
+        Set<Integer> twiceDefined = now.definedByMakersOf(replaced.keySet(), table.source());
+        Set<Integer> columns = Sets.union(now.redefined(table.source()), twiceDefined);
         if (replaced.isEmpty() || columns.isEmpty() || receipts.awaitedDdlFound(replaced.values(), endOfCommit)) {
             return;
         }
         // A TRUNCATE does not say which file it found, so one in the same transaction as that DDL is trusted.
-        if (!now.isWorkOf(writers.get(), replaced.keySet(), columns)
+        if (!twiceDefined.isEmpty()
+                || !now.isWorkOf(writers.get(), replaced.keySet(), columns)
                 || receipts.awaitedDdlRewrote(replaced.keySet(), endOfCommit)) {
             catalog.refill(table, columns, REWRITTEN);
         }
@@ -214,15 +216,22 @@ final class UnseenDdl {
             return;
         }
         Optional<String> damage = now.damage(known);
-        Set<Integer> redefined = now.redefined(known);
+        Set<Long> replaced =
+                catalog.files().replaced(known.leaves(), now.files()).keySet();
+        Set<Integer> redefined = Sets.union(now.redefined(known), now.definedByMakersOf(replaced, known));
         if (damage.isPresent() || !redefined.isEmpty() || now.namesake().isEmpty()) {
             requests.announce(known.oid());
         }
         if (damage.isPresent()) {
             onDamage.accept(table, damage.get());
-        } else if (redefined.isEmpty()) {
+            return;
+        }
+        if (!Collections.disjoint(replaced, now.counted())) {
+            catalog.doubtPartitions(table);
+        }
+        if (redefined.isEmpty()) {
             catalog.noteFiles(now.files());
-        } else if (catalog.files().wereReplaced(known.leaves(), now.files())) {
+        } else if (!replaced.isEmpty()) {
             catalog.refill(table, redefined, REWRITTEN);
         }
     }

@@ -220,8 +220,7 @@ public final class ChangeDecoder {
             case Notice.Doubted(long oid) -> announce.accept(oid);
             case Notice.Learned learned -> catalog.learn(learned);
             case Notice.View view -> {
-                catalog.learn(view);
-                if (view.isDoubted()) {
+                if (catalog.learn(view)) {
                     facts.doubtView(view.oid());
                 }
             }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,7 @@ final class Overlaps {
     private final Catalog catalog;
     private final Authorship authorship;
     private final Respellings respellings;
+    private final LongConsumer announceView;
 
     /** The oids of the tables that the transaction in hand has overlapped on. */
     private final Set<Long> overlapped = new HashSet<>();
@@ -38,7 +40,8 @@ final class Overlaps {
     /** Those of them that have a name which the source has not held against the settings. Their copy does that first. */
     private final Set<Long> unjudged = new HashSet<>();
 
-    Overlaps(Catalog catalog, Respellings respellings) {
+    Overlaps(Catalog catalog, Respellings respellings, LongConsumer announceView) {
+        this.announceView = announceView;
         this.catalog = catalog;
         this.authorship = catalog.authorship();
         this.respellings = respellings;
@@ -140,12 +143,14 @@ final class Overlaps {
         }
     }
 
+    /** The settings may leave a view out under its new name, so it has no definition until the source has judged that. */
     private void amendViews(Map<Long, SharedChange> changes) {
         for (SourceView view : SourceView.all(catalog.database())) {
             if (changes.get(authorship.schemaOf(view.oid())) instanceof SharedChange.Schema schema
                     && !schema.name().equals(view.heading().namespace())) {
                 catalog.learn(new Notice.View(
-                        view.oid(), Optional.of(view.heading().in(schema.name())), Optional.empty(), true, false));
+                        view.oid(), Optional.of(view.heading().in(schema.name())), Optional.empty(), false, false));
+                announceView.accept(view.oid());
             }
         }
     }

@@ -3,11 +3,17 @@ package io.tidewater.postgres.stream;
 import io.tidewater.postgres.tables.SourceTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** The columns of a table or partition, in the order in which the stream sends them. */
-record Relation(long oid, List<Attribute> attributes) {
+/**
+ * The columns of a table or partition, in the order in which the stream sends them.
+ *
+ * @param identity the names of those whose old values it sends; none if PostgreSQL refuses updates and deletes
+ */
+record Relation(long oid, List<Attribute> attributes, Set<String> identity) {
     record Attribute(String name, long type, int typmod) {}
 
     static Relation read(Message message) {
@@ -16,11 +22,15 @@ record Relation(long oid, List<Attribute> attributes) {
         message.readString(); // the name
         message.readByte(); // and the replica identity.
         List<Attribute> attributes = new ArrayList<>();
+        Set<String> identity = new HashSet<>();
         for (int remaining = message.readShort(); remaining > 0; remaining--) {
-            message.readByte(); // Whether it is part of the replica identity.
+            boolean identifies = (message.readByte() & 1) != 0;
             attributes.add(new Attribute(message.readString(), message.readOid(), message.readInt()));
+            if (identifies) {
+                identity.add(attributes.getLast().name());
+            }
         }
-        return new Relation(oid, attributes);
+        return new Relation(oid, attributes, identity);
     }
 
     /** The cell of each mirrored column, or empty if the table has changed without a notice. */
@@ -31,6 +41,13 @@ record Relation(long oid, List<Attribute> attributes) {
                 .toArray();
         boolean matches =
                 attributes.size() == table.sentColumns() && Arrays.stream(cells).allMatch(cell -> cell >= 0);
-        return matches ? Optional.of(cells) : Optional.empty();
+        return matches && tellsOldKeysOf(table) ? Optional.of(cells) : Optional.empty();
+    }
+
+    private boolean tellsOldKeysOf(SourceTable table) {
+        return identity.isEmpty()
+                || table.columns().stream()
+                        .filter(column -> table.key().contains(column.number()))
+                        .allMatch(column -> identity.contains(column.name()));
     }
 }

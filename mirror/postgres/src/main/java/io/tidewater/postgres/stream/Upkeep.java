@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -62,10 +63,11 @@ public final class Upkeep {
     /** By oid, the names of the columns that a rewrite has computed, until their table is described. */
     private final Map<Long, Set<String>> recomputed = new HashMap<>();
 
-    public Upkeep(Catalog catalog, StoredRows stored) {
+    /** @param announceView asks for a fresh description of the view with an oid */
+    public Upkeep(Catalog catalog, StoredRows stored, LongConsumer announceView) {
         this.catalog = catalog;
         this.stored = stored;
-        this.overlaps = new Overlaps(catalog, respellings);
+        this.overlaps = new Overlaps(catalog, respellings, announceView);
     }
 
     /** Comes before the catalog is asked where a row of this table or partition belongs. */
@@ -235,9 +237,12 @@ public final class Upkeep {
                 && notice.emptyLeaves().containsAll(table.source().leaves());
         boolean rewrittenUnseen = catalog.files()
                 .wereReplaced(Sets.difference(Set.copyOf(before.source().leaves()), truncatedLeaves), notice.files());
+        if (rewrittenUnseen) {
+            catalog.doubtPartitions(table);
+        }
         Set<SourceColumn> wrong = table.source().columns().stream()
                 .filter(column -> rewritten.contains(column.name())
-                        || (rewrittenUnseen && before.source().isOlderThan(column)))
+                        || (rewrittenUnseen && mayBeRedefined(column, before, notice)))
                 .filter(_ -> !isEmpty)
                 .collect(Collectors.toCollection(HashSet::new));
         Set<SourceColumn> respelled = before.labels().affected(before.source(), table.source());
@@ -254,6 +259,14 @@ public final class Upkeep {
         if (!doubted.isEmpty() && !isEmpty) {
             known(notice).filter(it -> it.id() == before.id()).ifPresent(it -> catalog.check(it, doubted));
         }
+    }
+
+    /** A transaction that writes a column's definition twice gives it one stamp, which is the low half of its id. */
+    private boolean mayBeRedefined(SourceColumn column, MirroredTable before, Notice.Described notice) {
+        return asFound.getOrDefault(before.id(), before).source().isOlderThan(column)
+                || notice.origin()
+                        .filter(origin -> (int) origin.writer() == (int) column.stamp())
+                        .isPresent();
     }
 
     private boolean relabel(MirroredTable before, MirroredTable table, Set<SourceColumn> columns) {

@@ -135,9 +135,17 @@ public final class Authorship {
         if (origin == null || heading == null) {
             return notice;
         }
+        // The settings may leave out the view, or a table below it, under a name that the source did not hold against
+        // them.
+        boolean unjudged = false;
         for (SharedChange change : unseenBy(origin)) {
-            if (change instanceof SharedChange.Schema schema && schema.object() == origin.schema()) {
-                heading = heading.in(schema.name());
+            if (change instanceof SharedChange.Schema schema) {
+                unjudged |=
+                        notice.definition().filter(it -> !it.inputs().isEmpty()).isPresent();
+                if (schema.object() == origin.schema()) {
+                    heading = heading.in(schema.name());
+                    unjudged |= known.isPresent() || !notice.keepsDefinition();
+                }
             }
         }
         boolean overtaken = known.isPresent() && isOvertaken(notice.oid(), origin);
@@ -147,8 +155,8 @@ public final class Authorship {
         return new Notice.View(
                 notice.oid(),
                 Optional.of(overtaken ? heading.restrictedAs(known.orElseThrow().heading()) : heading),
-                notice.definition(),
-                notice.keepsDefinition(),
+                unjudged ? Optional.empty() : notice.definition(),
+                !unjudged && notice.keepsDefinition(),
                 yields);
     }
 

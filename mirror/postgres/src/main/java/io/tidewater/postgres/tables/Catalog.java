@@ -127,6 +127,7 @@ public final class Catalog {
     private long indexesVersion;
     private Sightings sightings;
     private long revision;
+    private long doubts;
 
     public Catalog(Stored stored, MirrorWriter mirrorWriter) {
         this.mirrorWriter = mirrorWriter;
@@ -273,13 +274,27 @@ public final class Catalog {
         return pending.contains(table.id());
     }
 
-    /** The tables that have rows from a version that could lose changes, and have not been compared with the source since. */
+    /** The tables that may have lost changes, as under an earlier version, and have not been compared with the source since. */
     public List<MirroredTable> unproven() {
         return unproven.isEmpty()
                 ? List.of()
                 : byOid.values().stream()
                         .filter(table -> unproven.contains(table.id()))
                         .toList();
+    }
+
+    /** A leaf has a new file for no known reason. If it is a partition, it may have been unlogged for a while. */
+    public void doubtPartitions(MirroredTable table) {
+        if (!table.source().partitions().isEmpty() && !isPending(table)) {
+            unproven.add(table.id());
+            doubts++;
+            revision++;
+        }
+    }
+
+    /** Rises with each new doubt, which a comparison that is under way cannot settle. */
+    public long doubts() {
+        return doubts;
     }
 
     public void markProven(MirroredTable table) {
@@ -397,7 +412,8 @@ public final class Catalog {
         describeDatabase(database.withTopic(notice.topic(), notice.attributes()));
     }
 
-    public void learn(Notice.View logged) {
+    /** Returns whether the view must be described again. */
+    public boolean learn(Notice.View logged) {
         Optional<SourceView> known = SourceView.find(database, logged.oid());
         Notice.View notice = authorship.amend(logged, known);
         if (known.isPresent() || !notice.keepsDefinition() || notice.onlyRestricts()) {
@@ -414,6 +430,7 @@ public final class Catalog {
             now.ifPresent(view -> absentees.forget(view.oid()));
             describeDatabase(database.with(SourceView.attributeName(notice.oid()), now.map(Json::text)));
         }
+        return notice.isDoubted();
     }
 
     /** It cannot be read until it has been described again. */

@@ -74,7 +74,7 @@ BEGIN RETURN (SELECT xmin FROM pg_class WHERE oid = coalesce((SELECT nullif(relt
   (SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indisprimary LIMIT 1), leaf) LIMIT 1);
 END $$;
 
--- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone.
+-- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone, or not all logged.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
 BEGIN RETURN (
@@ -83,6 +83,7 @@ BEGIN RETURN (
     'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
     'makers', (SELECT coalesce(json_object_agg(leaf, @mirror@.maker(leaf)::text::bigint), '{}') FROM @mirror@.leaves(root) leaf),
+    'counted', ARRAY(SELECT oid::bigint FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND reltuples >= 0),
     'attached', relispartition,
     'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum)]), '{}')
@@ -95,5 +96,6 @@ BEGIN RETURN (
     'spellings', spellings,
     'namesake', (SELECT other.oid::bigint FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
       WHERE other.relname = former_name::name AND nspname = former_schema::name))
-  FROM pg_class WHERE oid = root AND relpersistence = 'p');
+  FROM pg_class WHERE oid = root AND relpersistence = 'p'
+    AND NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND relpersistence <> 'p'));
 END $$;
