@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidewater.postgres.database.Database;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -183,6 +184,32 @@ class OverlappingDdlTest extends OnEachVersion {
                             .attributes()
                             .get("restricted"))
                     .isPresent();
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTruncationDoesNotOpenATableThatAwaitsItsDescription() throws Exception {
+        rig.sql("CREATE TABLE locked (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY, a int, b int)");
+        rig.start();
+        rig.settled();
+        try (Connection old = begin("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT");
+                Connection holder = begin("LOCK locked")) {
+            rig.sql("ALTER TABLE t ALTER a SET DEFAULT 0");
+            // Capture describes this one first, and waits for it.
+            rig.sql("SELECT %s.emit(json_build_object('kind', 'doubted', 'oid', 'locked'::regclass::bigint))"
+                    .formatted(Database.of(rig.config()).name()));
+            rig.awaitProblem("Waiting for a lock");
+            old.createStatement().execute("ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b");
+            old.createStatement().execute("COMMIT AND CHAIN; LOCK t IN ROW EXCLUSIVE MODE");
+            rig.awaitProblem("Copying public.t: waiting");
+            old.createStatement().execute("TRUNCATE t");
+            old.commit();
+            rig.caughtUp();
+
+            Snapshot mirror = rig.published();
+            assertThat(MirrorRig.isReadable(mirror, table(mirror, "public.t"))).isFalse();
+            holder.commit();
         }
         rig.assertMirrored();
     }

@@ -77,6 +77,11 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
         return step(table, streamedThrough, piecesAhead);
     }
 
+    /** Whether a survey has found the table as the catalog has it. */
+    final boolean hasProvenDescription() {
+        return !next.equals(Sweep.Place.START) || (sweep != null && sweep.pagesLeft().isPresent());
+    }
+
     final boolean isChecking() {
         return check != null;
     }
