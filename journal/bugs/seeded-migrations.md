@@ -10,7 +10,9 @@
 | 300 to 313 and 400 to 411, after those fixes | Nothing, in 17 minutes. |
 | 7000 to 7029 | Nothing, in 24 minutes. |
 | 8000 to 8034, after the fixes of [DDL that changes values in passing](values-that-ddl-changes-in-passing.md) | Nothing, in 32 minutes. |
+| 20000 to 20044, on 15 only | Seed 20008: [a table that was published late was blamed](audit-blames-a-right-table.md). Seed 20032 ended in a repair that was not traced, and passed once after the fixes. |
+| 21000 to 21039 and 22000 to 22011 | Seed 21030: [a truncation opened a stale table](truncation-opens-a-stale-table.md). |
 
-The last two rows ran at a load of 100 to 250, so they took few seeds for their time.
+The rows from 7000 on ran at a load of 100 to 250, so they took few seeds for their time.
 
 `RecoveryTest.catchingUpIsTriedAgain…` failed once meanwhile, at a load of 200: no second catch-up began. One begins only if the backlog is a quarter of the log since the slot's restart point, which small bursts can miss for good. The test now writes in proportion to that log.

@@ -200,7 +200,8 @@ class OverlappingDdlTest extends OnEachVersion {
             rig.sql("SELECT %s.emit(json_build_object('kind', 'doubted', 'oid', 'locked'::regclass::bigint))"
                     .formatted(Database.of(rig.config()).name()));
             rig.awaitProblem("Waiting for a lock");
-            old.createStatement().execute("ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b");
+            old.createStatement()
+                    .execute("ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b");
             old.createStatement().execute("COMMIT AND CHAIN; LOCK t IN ROW EXCLUSIVE MODE");
             rig.awaitProblem("Copying public.t: waiting");
             old.createStatement().execute("TRUNCATE t");

@@ -79,7 +79,8 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
 
     /** Whether a survey has found the table as the catalog has it. */
     final boolean hasProvenDescription() {
-        return !next.equals(Sweep.Place.START) || (sweep != null && sweep.pagesLeft().isPresent());
+        return !next.equals(Sweep.Place.START)
+                || (sweep != null && sweep.pagesLeft().isPresent());
     }
 
     final boolean isChecking() {
