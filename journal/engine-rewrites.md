@@ -55,6 +55,7 @@ That join failed with an internal error on 1,100 by 1,400 rows. Joins that also 
 | A correlated `LIMIT $1` was an internal error, and the largest limit with an offset gave no rows. | Flattening | The rows are numbered. |
 | Internal errors for `WITH` inside subqueries. | Flattening | Common tables stand at the head of the statement, and correlated ones are copied to each use. A correlated recursion that holds further correlated subqueries is refused. |
 | The copies of a correlated common table kept different rows among ties. | Each copy goes by its own threads. | [The ties are broken](bugs/copies-of-a-with-query-disagree.md). |
+| The fields of a subquery's row came from different rows. | Each mention of the subquery runs on its own. | [It is materialized, or its ties are broken](bugs/subquery-row-was-torn.md). |
 | A subquery with two rows failed in a branch of `CASE` that was not taken. | Flattening runs it first. | Its rows are collected, and counted where they are read. A division inside it can still fail early. |
 | `array > ALL (subquery)` was wrong. | The join that marks rows | Sort keys are compared. |
 | `-0` became `0` in a `real` or an array. | `DISTINCT ON`, `min`, scalar subqueries and `EXCEPT ALL` keep only a sort key. | Other forms, or the value travels as text. |

@@ -8,10 +8,10 @@ So it went with `DISTINCT ON`, `row_number`, `last_value`, `string_agg` and sums
 **Cause.** A `WITH` query that reads an outer row is written out at each use, and each copy chose among ties by the order of its threads. An uncorrelated `WITH` query that only such a copy read counted as read once, and was computed twice as well.
 The input of a correlated `ROLLUP` is copied in the same way.
 
-**Fix.** Within a copy, `Ties` orders limits, `DISTINCT ON`, windows and the aggregates that depend on order by all that the step reads. What a copy reads at the head of the statement is materialized.
+**Fix.** Within a copy, `Ties` orders limits, `DISTINCT ON`, windows and the aggregates that depend on order by its tables' keys and all that the step reads. What a copy reads at the head of the statement is materialized.
 A `ROWS` frame with `EXCLUDE GROUP` or `TIES` gets `0A000` there, since more keys would change its peers.
 
-**Tests.** `DifferentialTest.allWhoReadACorrelatedWithSeeTheSameRows`, whose eight forms all gave false before. The last lines of `corpus/mended.sql` hold that a known order still comes first. The generator's `open_rows` compares such a query with itself.
+**Tests.** `DifferentialTest.allWhoReadACorrelatedWithSeeTheSameRows`, whose eight forms all gave false before. Lines of `corpus/mended.sql` hold that a known order still comes first. The generator's `open_rows` compares such a query with itself.
 
 **Cost.** These steps sort by more keys, and read all the columns that the `WITH` query selects. Their ordered aggregates hold a group's rows in memory.
 

@@ -20,6 +20,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -116,8 +117,25 @@ public final class Translator {
             Predicate<Relation.Table> appliesFilters,
             int attempt) {
         var exact = new ExactConditions(appliesFilters);
-        var writer = new PlanWriter(plan, attempt, exact::takeFrom);
+        var writer = new PlanWriter(plan, attempt, Set.of(), exact::takeFrom);
         String sql = writer.whole();
+        Set<Plan.Select> repeated = writer.repeatedIn(sql);
+        if (!repeated.isEmpty()) {
+            exact = new ExactConditions(appliesFilters);
+            writer = new PlanWriter(plan, attempt, repeated, exact::takeFrom);
+            sql = writer.whole();
+        }
+        return translation(plan, sql, writer, exact, parameterTypes, columns, guarded);
+    }
+
+    private static Translation translation(
+            Plan.Select plan,
+            String sql,
+            PlanWriter writer,
+            ExactConditions exact,
+            List<SqlType> parameterTypes,
+            List<ResultColumn> columns,
+            List<Relation> guarded) {
         List<Plan.Scan> scans = writer.scans();
         List<ScanHints> hints = Pushdown.of(plan, scans);
         exact.addTo(scans, hints);

@@ -314,7 +314,6 @@ class DifferentialTest {
         assertThat(ours.rows()).map(List::getFirst).containsExactly("1", "3", "4", "5");
     }
 
-    /** The rows are enough for several of the engine's threads, whose order differs from one copy to the next. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -332,6 +331,25 @@ class DifferentialTest {
                 WITH numbered AS (SELECT id, a, row_number() OVER (PARTITION BY a ORDER BY b) AS v FROM crowd)
                 SELECT (WITH w AS (%s) SELECT bool_and(p.v IS NOT DISTINCT FROM q.v) FROM w p LEFT JOIN w q USING (id))
                 FROM generate_series(0, 3) x""".formatted(shared);
+
+        holdsOfACrowd(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to_json((SELECT s FROM (SELECT id, id AS again FROM crowd WHERE a = x ORDER BY b LIMIT 1) s))::text ~ ':(\\d+),.*:\\1}'",
+                "(SELECT ROW(id, id + 0) FROM crowd WHERE a = x LIMIT 1)::text ~ '^.(\\d+),\\1.$'",
+                "(SELECT ROW(id, id + 0) FROM (SELECT id, row_number() OVER (ORDER BY b) AS n FROM crowd) s WHERE n = 70000)::text ~ '^.(\\d+),\\1.$'",
+                "(SELECT ROW(array_agg(id), array_agg(id + 0)) FROM crowd WHERE a = x AND id % 100 < 4)::text ~ '^.(\"[^\"]*\"),\\1.$'",
+                "CASE (SELECT id / 4 % 5 FROM crowd WHERE a = x LIMIT 1) WHEN 0 THEN true WHEN 1 THEN true WHEN 2 THEN true WHEN 3 THEN true WHEN 4 THEN true END"
+            })
+    void allPartsOfASubquerysValueComeFromOneRow(String test) {
+        holdsOfACrowd("SELECT " + test + " FROM generate_series(0, 3) x");
+    }
+
+    /** The rows are enough for several of the engine's threads, whose order differs from one run to the next. */
+    private static void holdsOfACrowd(String query) {
         String crowd = "(SELECT id, id % 4 AS a, id % 7 AS b FROM generate_series(1, 150000) id GROUP BY id) c";
 
         var ours = (Answer.Table) mirror.answer(Probe.of(query.replace("crowd", crowd)), ZoneOffset.UTC);

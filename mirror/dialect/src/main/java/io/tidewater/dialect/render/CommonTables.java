@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ final class CommonTables {
     /** The tables at the head that a copy reads. */
     private final Set<CommonTable> readByCopies = new HashSet<>();
 
+    private final Map<Plan.Select, String> subqueries = new HashMap<>();
     private final Map<CommonTable, Integer> depths = new HashMap<>();
     /** The definitions of deep steps, each after those that it reads. */
     private final List<String> parted = new ArrayList<>();
@@ -92,6 +94,16 @@ final class CommonTables {
         String sql = writer.get();
         inCopy = outer;
         return sql;
+    }
+
+    /** Writes a subquery that the statement holds more than once, as a table of its own if it can be one. */
+    String repeated(Plan.Select query, boolean withinCorrelated, Supplier<String> writer) {
+        if (withinCorrelated || !isIndependent(query)) {
+            return copy(true, writer);
+        } else if (!subqueries.containsKey(query)) {
+            subqueries.put(query, part(writer.get()));
+        }
+        return Objects.requireNonNull(subqueries.get(query));
     }
 
     boolean isInCopy() {

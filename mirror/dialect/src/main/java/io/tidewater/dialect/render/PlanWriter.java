@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,18 +29,26 @@ public final class PlanWriter {
     private final Map<Slot, String> used = new HashMap<>();
     private final CommonTables commonTables = new CommonTables(this);
     private final List<Plan.Scan> scans = new ArrayList<>();
+    private final RepeatedSubqueries subqueries = new RepeatedSubqueries();
     private final OuterValues outerValues = new OuterValues();
 
     private final BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine;
     private final Plan.Select statement;
     private final int attempt;
+    private final Set<Plan.Select> repeated;
     private int joins;
 
     /**
      * @param attempt see {@link Prefixes}
+     * @param repeated what {@link #repeatedIn} gave for an earlier writing of the statement
      * @param leftToEngine given a FROM and its WHERE, returns the conjuncts that no scan takes over
      */
-    public PlanWriter(Plan.Select statement, int attempt, BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) {
+    public PlanWriter(
+            Plan.Select statement,
+            int attempt,
+            Set<Plan.Select> repeated,
+            BiFunction<Plan, List<Expr>, List<Expr>> leftToEngine) {
+        this.repeated = repeated;
         this.statement = statement;
         this.attempt = attempt;
         this.leftToEngine = leftToEngine;
@@ -49,6 +58,11 @@ public final class PlanWriter {
     public String whole() {
         String body = withAllOutputs(statement);
         return commonTables.with(statement) + body;
+    }
+
+    /** The subqueries whose copies could disagree, unless the statement is written again with that in mind. */
+    public Set<Plan.Select> repeatedIn(String whole) {
+        return subqueries.in(whole);
     }
 
     private String withAllOutputs(Plan.Select query) {
@@ -90,12 +104,15 @@ public final class PlanWriter {
     }
 
     String subquery(Plan.Select query) {
-        return outerValues.within(
+        Supplier<String> writer = () -> once(
+                query, () -> commonTables.deeper(query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query)));
+        String text = outerValues.within(
                 query,
-                () -> once(
-                        query,
-                        () -> commonTables.deeper(
-                                query, outerValues.isWithinCorrelated(), () -> withAllOutputs(query))));
+                () -> repeated.contains(query)
+                        ? commonTables.repeated(query, outerValues.isWithinCorrelated(), writer)
+                        : writer.get());
+        subqueries.note(query, text);
+        return text;
     }
 
     private String once(Plan step, Supplier<String> writer) {

@@ -23,13 +23,49 @@ import java.util.stream.Stream;
  */
 final class Ties {
     private static final Operation SPELLED = Operation.sql("spelled", "CAST($0 AS VARCHAR)");
+    private static final Set<String> COLLECTING = Set.of("list", "string_agg");
     private static final Set<String> RANKING = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
     private final Sequence sequence;
 
     private Ties(Plan from, List<Expr> values) {
         Set<Slot> read = Plan.slotsReadBy(values);
-        sequence = Sequence.by(keys(from.slots().stream().filter(read::contains)));
+        List<Slot> shown = from.slots().stream().filter(read::contains).toList();
+        sequence = Sequence.by(shown.isEmpty() ? List.of() : keys(Stream.concat(primaryKeys(from), shown.stream())));
+    }
+
+    /** They come first, since PostgreSQL often meets the rows in their order. */
+    private static Stream<Slot> primaryKeys(Plan from) {
+        return switch (from) {
+            case Plan.Scan scan ->
+                scan.slots().stream()
+                        .filter(slot -> scan.table()
+                                .primaryKey()
+                                .contains(scan.column(slot).id()));
+            case Plan.Join join -> join.inputs().stream().flatMap(Ties::primaryKeys);
+            default -> Stream.empty();
+        };
+    }
+
+    /** Whether two runs could differ by more than the rounding or spelling of a value. */
+    static boolean canShowIn(Plan query) {
+        List<Plan> steps = new ArrayList<>();
+        query.walk(steps::add);
+        query.commonTables().forEach(table -> table.plan().walk(steps::add));
+        return steps.stream()
+                .anyMatch(step -> (step instanceof Plan.Select select
+                                && chooses(select.arrangement())
+                                && !select.outputs().isEmpty())
+                        || step.expressions().stream().anyMatch(each -> each.contains(Ties::showsOrder)));
+    }
+
+    private static boolean chooses(Plan.Arrangement cut) {
+        return cut.isCut() || !cut.distinctOn().isEmpty();
+    }
+
+    private static boolean showsOrder(Expr value) {
+        return value instanceof Aggregate call
+                && (call.isWindowed() ? !RANKING.contains(call.function()) : COLLECTING.contains(call.function()));
     }
 
     static Plan.Select broken(Plan.Select select) {
@@ -40,7 +76,7 @@ final class Ties {
                         .toList());
         List<Projection> outputs = ties.broken(select.outputs());
         List<SortKey> order = SortKey.map(cut.order(), ties::broken);
-        if ((cut.isCut() || !cut.distinctOn().isEmpty()) && !isOneStream(select)) {
+        if (chooses(cut) && !isOneStream(select)) {
             // Rows that were alike may differ in their windows.
             Stream<Expr> windows =
                     values(outputs).flatMap(value -> value.parts().stream()).filter(Aggregate.class::isInstance);
@@ -85,7 +121,7 @@ final class Ties {
         if (!ordered.equals(call)) {
             return ordered;
         } else if (window.frame().startsWith("ROWS")) {
-            throw PgException.unsupported("ROWS with EXCLUDE GROUP or TIES in a shared query that reads an outer row");
+            throw PgException.unsupported("ROWS with EXCLUDE GROUP or TIES in this correlated subquery");
         }
         // More keys in the window would part the peers that the frame goes by.
         return inOrder(call, window.order());
@@ -101,12 +137,12 @@ final class Ties {
 
     private static boolean dependsOnOrder(Aggregate call) {
         return switch (call.function()) {
-            case "list", "string_agg", "any_value", "first_value", "last_value", "nth_value" -> true;
+            case "any_value", "first_value", "last_value", "nth_value" -> true;
             // Equal texts are the same.
             case "arg_min", "arg_max" ->
                 !call.type().is(Kind.TEXT) && !call.type().is(Kind.BYTEA);
             case "sum" -> call.type().kind().isFloat();
-            default -> false;
+            default -> COLLECTING.contains(call.function());
         };
     }
 

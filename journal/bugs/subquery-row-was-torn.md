@@ -1,0 +1,17 @@
+# The fields of a subquery's row came from different rows
+
+**Found by** a model that looked for more of the kind of [the copies of a `WITH` query](copies-of-a-with-query-disagree.md).
+
+**How it showed.** `to_json((SELECT s FROM s WHERE a = x.a ORDER BY b LIMIT 1))` gave one row's `id` beside another's value, on a large table with ties in `b`.
+`CASE (SELECT … LIMIT 1) WHEN …` matched none of the values that the subquery could give.
+
+**Cause.** A translation repeats an expression to take a row apart, or to test a value before using it. The engine runs each copy of a subquery on its own, and each chose among ties by the order of its threads.
+
+**Fix.** `RepeatedSubqueries` finds the subqueries that the written statement holds more than once, and that have a limit, `DISTINCT ON`, a window or a collecting aggregate. The statement is then written again.
+An uncorrelated one becomes a materialized table. In any other, `Ties` fixes the order.
+
+**Test.** `DifferentialTest.allPartsOfASubquerysValueComeFromOneRow`. The generator draws such subqueries, though on tables too small to show the fault.
+
+**Cost.** Such a statement is written twice, and its correlated subqueries sort by more keys.
+
+**Not covered.** The copies of a subquery that only sums floats can differ in the last digit. A row compared with `IN (SELECT … LIMIT n)` reads the subquery once for a match and again for nulls.
