@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A leader whose disk is full, or far slower than its followers', hands over to one of them.
  *   <li>A leader that cannot do its work outside the group hands over to a follower that can: see {@link Relief}.
- *   <li>A leader whose entries do not reach followers that still answer steps down.
+ *   <li>A leader whose entries do not reach a majority, although its followers answer, steps down.
  *   <li>When a majority finds the leader's port closed, the one with the longest log stands at once.
  * </ul>
  */
@@ -45,7 +45,7 @@ final class Succession {
     private static final int STEPS_WITHOUT_ROOM = 12;
 
     /** 8 s, far more than followers take to sync one message on a busy machine. */
-    private static final int STEPS_WITHOUT_DELIVERY = 320;
+    static final int STEPS_WITHOUT_DELIVERY = 320;
 
     private static final long TRANSFER_MILLIS = 1000;
 
@@ -126,9 +126,9 @@ final class Succession {
             return false;
         }
         long own = division.getRaftLog().getFlushIndex();
-        long followers = followersIndex.getAsLong();
-        stepsWithoutDelivery = followers == delivered && followers < own ? stepsWithoutDelivery + 1 : 0;
-        delivered = followers;
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        stepsWithoutDelivery = committed == delivered && committed < own ? stepsWithoutDelivery + 1 : 0;
+        delivered = committed;
         return stepsWithoutDelivery >= STEPS_WITHOUT_DELIVERY;
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -18,7 +19,7 @@ final class Partitions implements AutoCloseable {
 
     private volatile Predicate<Set<String>> parted = _ -> false;
 
-    private volatile Predicate<String> losesEntries = _ -> false;
+    private volatile BiPredicate<String, String> losesEntries = (_, _) -> false;
 
     Partitions() {
         CALLS.forEach(call -> CodeInjectionForTesting.put(call, this::deliver));
@@ -30,7 +31,7 @@ final class Partitions implements AutoCloseable {
         }
         for (Object argument : arguments) {
             if (argument instanceof AppendEntriesRequestProto append) {
-                if (append.getEntriesCount() > 0 && losesEntries.test(from.toString())) {
+                if (append.getEntriesCount() > 0 && losesEntries.test(from.toString(), to.toString())) {
                     throw new IllegalStateException("Too large");
                 }
                 for (LogEntryProto entry : append.getEntriesList()) {
@@ -52,7 +53,11 @@ final class Partitions implements AutoCloseable {
 
     /** Its heartbeats still pass. */
     void loseEntriesFrom(String member) {
-        losesEntries = member::equals;
+        losesEntries = (from, _) -> from.equals(member);
+    }
+
+    void loseEntriesTo(String member) {
+        losesEntries = (_, to) -> to.equals(member);
     }
 
     void partAll() {
@@ -61,7 +66,7 @@ final class Partitions implements AutoCloseable {
 
     void heal() {
         parted = _ -> false;
-        losesEntries = _ -> false;
+        losesEntries = (_, _) -> false;
     }
 
     boolean hasReceived(String member, String word) {

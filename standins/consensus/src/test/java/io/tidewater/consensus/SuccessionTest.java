@@ -63,6 +63,23 @@ class SuccessionTest {
     }
 
     @Test
+    void aLeaderThatStillReachesAMajorityStays() throws Exception {
+        try (var partitions = new Partitions();
+                var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(5);
+            group.awaitAgreement();
+
+            partitions.loseEntriesTo(group.name(group.after(group.leader(), 1)));
+            group.write(5);
+            Thread.sleep(Succession.STEP.multipliedBy(Succession.STEPS_WITHOUT_DELIVERY * 5 / 4));
+
+            assertThat(group.replicas)
+                    .noneMatch(replica -> replica.run().succession().hasHandedOver());
+        }
+    }
+
+    @Test
     void aLeaderWithoutRoomHandsOverOnceAMajorityHasSome() throws Exception {
         try (var group = new TestGroup(directory, 3, RARELY)) {
             group.startAll();
