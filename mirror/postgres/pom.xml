@@ -10,7 +10,7 @@
   <artifactId>tidewater-postgres</artifactId>
   <description>Reads a real PostgreSQL database for capture.</description>
   <properties>
-    <test.clusters>1</test.clusters>
+    <test.databases>1</test.databases>
   </properties>
   <dependencies>
     <dependency>
@@ -48,7 +48,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${test.clusters}</forkCount>
+          <forkCount>${test.databases}</forkCount>
         </configuration>
       </plugin>
     </plugins>
