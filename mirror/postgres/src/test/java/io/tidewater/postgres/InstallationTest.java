@@ -1,12 +1,14 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Readiness;
+import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
@@ -14,8 +16,10 @@ import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,6 +71,34 @@ class InstallationTest extends OnEachVersion {
         rig.startCapture();
         rig.awaitProblem("is not set up for this mirror");
         assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
+    }
+
+    @Test
+    void uninstallingKeepsCaptureNodesOutOrRefuses() throws Exception {
+        rig.sql("CREATE TABLE keyless (n int)");
+        rig.start();
+        rig.stopCapture();
+        Database database = Database.of(rig.config());
+        List<String> before = rig.query(FOOTPRINT);
+        try (Link link = database.connect();
+                Connection reader = rig.connect();
+                var statement = reader.createStatement()) {
+            try (var _ = SlotLease.take(database).orElseThrow()) {
+                assertThatThrownBy(() -> Installation.uninstall(link, _ -> {})).hasMessageContaining("capture node");
+            }
+            assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
+
+            reader.setAutoCommit(false);
+            statement.execute("LOCK keyless");
+            List<Boolean> leased = new ArrayList<>();
+            Installation.uninstall(link, _ -> {
+                Optional<SlotLease> lease = SlotLease.take(database);
+                lease.ifPresent(SlotLease::close);
+                leased.add(lease.isPresent());
+                assertThatCode(reader::rollback).doesNotThrowAnyException();
+            });
+            assertThat(leased).containsOnly(false);
+        }
     }
 
     @Test

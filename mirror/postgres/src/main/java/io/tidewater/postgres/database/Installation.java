@@ -30,6 +30,9 @@ public final class Installation {
     /** Each description holds a lock until its commit, and PostgreSQL has room for a few thousand. */
     private static final int TABLES_PER_COMMIT = 100;
 
+    /** Longer than a frozen node keeps its {@link SlotLease}. */
+    private static final RetryPolicy UNTIL_CAPTURE_HAS_GONE = RetryPolicy.every(Duration.ofMillis(100)).atMost(70);
+
     private static final String OWN_TABLES = "Tidewater's own tables";
 
     /** In the order in which they are run. Running them again changes nothing. */
@@ -274,8 +277,20 @@ public final class Installation {
      * @param tell gets a sentence on each wait, and on what is left to the operator
      */
     public static boolean uninstall(Link link, Consumer<String> tell) {
-        Consumer<String> onWait = table -> tell.accept("Waiting for a lock on %s.".formatted(table));
         Dependents.requireNone(link);
+        // A capture node that stands by would take over, and install much of it again.
+        if (!UNTIL_CAPTURE_HAS_GONE.poll(Environment.SYSTEM, () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
+            throw new UserError("A capture node that this command cannot stop still runs. Stop it on its host, and try again.");
+        }
+        try {
+            return removeAll(link, tell);
+        } finally {
+            PeerLock.release(link);
+        }
+    }
+
+    private static boolean removeAll(Link link, Consumer<String> tell) {
+        Consumer<String> onWait = table -> tell.accept("Waiting for a lock on %s.".formatted(table));
         boolean found = Slot.drop(link);
         if (!exists(link)) {
             return found;

@@ -1,0 +1,13 @@
+# `postgres uninstall` beside a capture node on another host left a slot behind
+
+**Found by** a tester (a model) of the operator's tools.
+
+**How it showed.** While `uninstall` waited for a lock, a capture node that stood by took over and made a new slot. The command reported success. The slot stayed with nothing to read or bound it, and two tables kept `REPLICA IDENTITY FULL`.
+
+**Cause.** The command stops only the nodes of its own host, and nothing kept the others out.
+
+**Fix.** It holds the capture nodes' lock from start to end. If a node has that for over 7 s, it refuses and changes nothing.
+
+**Test.** `InstallationTest.uninstallingKeepsCaptureNodesOutOrRefuses`, which fails without the fix.
+
+**Cost.** A standby that takes over before the command has the lock must be stopped by hand.
