@@ -3,15 +3,23 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
+import io.tidewater.log.Chain;
+import io.tidewater.log.LogSlot;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.testkit.Eventually;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -24,6 +32,46 @@ class CopyUnderFaultsTest extends OnEachVersion {
     private static final List<String> TABLES = List.of("bag", "journal", "keyed", "parted");
 
     private volatile boolean writing = true;
+
+    @Test
+    void aRefillThatUnseenDdlRestartsLeavesNoProgressToResumeFrom() throws IOException {
+        rig.sql("""
+                CREATE SCHEMA s; CREATE SEQUENCE s.a; CREATE TABLE t (id int PRIMARY KEY, r regclass);
+                INSERT INTO t SELECT generate_series(1, 5000), 's.a'""");
+        rig.set("source.copy_rate", "5000");
+        CopyGate gate = rig.holdCopy("t", Long.MAX_VALUE);
+        rig.start();
+        rig.settled();
+        gate.moveTo(1);
+        rig.sql("ALTER SEQUENCE s.a RENAME TO b");
+        rig.awaitCopiedRows(1);
+        gate.moveTo(0);
+        var first = refillOfT(rig.published());
+        Chain metalog =
+                Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
+        LogSlot next = metalog.head().orElseThrow().slot().next();
+
+        rig.unannounced("ALTER SEQUENCE s.b RENAME TO c");
+        Eventually.until(
+                "the refill starts again", () -> !refillOfT(rig.published()).equals(first));
+
+        assertThat(metalog.read(next, 10_000))
+                .map(entry -> MetalogEntry.decode(entry.payload()))
+                .filteredOn(entry -> !refillOfT(
+                                rig.reader().at(entry.through(), Duration.ZERO).orElseThrow())
+                        .equals(first))
+                .isNotEmpty()
+                .flatMap(entry -> Bookmark.of(entry.cursor().orElseThrow()).copies())
+                .isEmpty();
+        rig.stopCapture();
+        gate.open();
+        rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    private static Optional<Integer> refillOfT(Snapshot snapshot) {
+        return Refill.since(MirrorRig.table(snapshot, "t").columns().getLast());
+    }
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("tidewater.seeds", 1));

@@ -31,7 +31,8 @@ public final class Installation {
     private static final int TABLES_PER_COMMIT = 100;
 
     /** Longer than a frozen node keeps its {@link SlotLease}. */
-    private static final RetryPolicy UNTIL_CAPTURE_HAS_GONE = RetryPolicy.every(Duration.ofMillis(100)).atMost(70);
+    private static final RetryPolicy UNTIL_CAPTURE_HAS_GONE =
+            RetryPolicy.every(Duration.ofMillis(100)).atMost(70);
 
     private static final String OWN_TABLES = "Tidewater's own tables";
 
@@ -280,7 +281,8 @@ public final class Installation {
         Dependents.requireNone(link);
         // A capture node that stands by would take over, and install much of it again.
         if (!UNTIL_CAPTURE_HAS_GONE.poll(Environment.SYSTEM, () -> PeerLock.tryTake(link), Boolean::booleanValue)) {
-            throw new UserError("A capture node that this command cannot stop still runs. Stop it on its host, and try again.");
+            throw new UserError(
+                    "A capture node that this command cannot stop still runs. Stop it on its host, and try again.");
         }
         try {
             return removeAll(link, tell);
