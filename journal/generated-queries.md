@@ -63,8 +63,9 @@ We expected the wrong values in the Java functions, which copy PostgreSQL by han
 | 400,000, at `a900d1a`, half in en_US | 327,067 | 15,243 | 56,745 | 945 | 0 | 0 |
 | 450,000, at `c103833`, 250,000 in en_US; time ran out | 367,992 | 17,215 | 63,726 | 1,066 | 0 | 1 |
 | 250,000, at `2506a12`, half in en_US | 204,284 | 9,508 | 35,630 | 577 | 0 | 1 |
+| 600,000, at six commits from `4acd308` to `c9a8f91`, half in en_US; in one, PostgreSQL contradicted itself | 489,643 | 23,989 | 84,978 | 1,389 | 0 | 0 |
 
-Every difference is mended or refused, but for those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, and once a stale hashed subplan.
+Every difference is mended or refused, but for those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, a stale outer column, and once a stale hashed subplan.
 
 | run | wrong rows of ours | differences in errors only |
 |---|---|---|
