@@ -16,7 +16,9 @@ import java.util.Optional;
  * those files count only once the committer has published them.
  */
 final class JobBoard {
-    private static final String JOB = "job";
+    /** Names the stored format, since a committer cannot read the files that a standby of a later one would write. */
+    private static final String JOB = "job3";
+
     private static final String CLAIM = "claim";
     private static final String DONE = "done";
 
