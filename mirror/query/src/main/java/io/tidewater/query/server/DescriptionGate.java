@@ -53,7 +53,7 @@ final class DescriptionGate {
     Snapshot await(String query) {
         long start = environment.nanoTime();
         Snapshot snapshot = reads.probe();
-        while (holdsBack(snapshot, query) && environment.nanoTime() - start < PATIENCE.toNanos()) {
+        while (holdsBack(snapshot, query) && !reads.isPinned() && environment.nanoTime() - start < PATIENCE.toNanos()) {
             reads.checkWanted();
             environment.sleep(POLL);
             snapshot = reads.probe();
@@ -65,7 +65,7 @@ final class DescriptionGate {
     void check(Snapshot snapshot, String query) {
         if (holdsBack(snapshot, query)) {
             throw new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, Description.LACKING)
-                    .withHint(Description.REMEDY);
+                    .withHint(Description.REMEDY + (reads.isPinned() ? " This transaction keeps its position, so start a new one." : ""));
         }
     }
 }

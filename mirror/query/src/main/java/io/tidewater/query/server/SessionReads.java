@@ -84,6 +84,11 @@ final class SessionReads {
         pinned = null;
     }
 
+    /** Whether the transaction's position is fixed, so that no wait can show it a later snapshot. */
+    boolean isPinned() {
+        return pinned != null;
+    }
+
     /** The position of the last read, or nothing before the first. */
     String lastPosition() {
         return lastPosition < 0 ? "" : Long.toString(lastPosition);

@@ -87,6 +87,22 @@ class DescriptionGateTest {
     }
 
     @Test
+    void aTransactionFixedBeforeTheDescriptionIsRefusedAtOnce() throws SQLException {
+        try (var server = start(Map.of("source.url", URL));
+                Connection live = server.connect()) {
+            rows(live, "SET statement_timeout = '20s'");
+            live.setAutoCommit(false);
+            live.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            rows(live, "SELECT tidewater_position()");
+            server.mirror.describe(DESCRIBED);
+            assertThat(failure(live, "SELECT count(*) FROM public.numbers")).isEqualTo("55000");
+
+            live.rollback();
+            assertThat(rows(live, "SELECT count(*) FROM public.numbers")).containsExactly("1");
+        }
+    }
+
+    @Test
     void whatTheThirdReleaseDescribedIsServed() throws SQLException {
         try (var server = start(Map.of("source.url", URL));
                 Connection live = server.connect()) {
