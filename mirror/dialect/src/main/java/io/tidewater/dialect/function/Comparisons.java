@@ -39,6 +39,10 @@ public final class Comparisons {
 
     private static final Operation ROW_KEY = Operation.sql("row_key", "create_sort_key($0, 'ASC NULLS LAST')");
 
+    /** A "char" over 127 is held as an octal escape, so the longer text is the greater byte. */
+    private static final Operation CHAR_KEY = Operation.sql("char_key", "(CAST(length($0) AS VARCHAR) || $0)")
+            .computedBy(a -> a.value(0).toString().length() + a.value(0).toString());
+
     private Comparisons() {}
 
     /** The key by which values group. It is the value itself wherever the engine agrees with PostgreSQL. */
@@ -57,6 +61,7 @@ public final class Comparisons {
         return switch (type.kind()) {
             case UNKNOWN, BPCHAR -> key(functions, Casts.explicit(functions, value, SqlType.TEXT), ordered, collation);
             case TEXT, VARCHAR, NAME -> CollatedFunctions.key(functions, value, ordered, collation);
+            case CHAR -> ordered ? Call.of(CHAR_KEY, SqlType.TEXT, value) : value;
             case NUMERIC ->
                 Decimals.value(value).type().isFixed() ? Decimals.value(value) : functions.call("#numeric_key", value);
 
