@@ -78,7 +78,7 @@ public final class Main {
                             error.getCommandLine().getCommandSpec().qualifiedName());
                     return CommandLine.ExitCode.USAGE;
                 })
-                .setExecutionExceptionHandler((error, _, _) -> {
+                .setExecutionExceptionHandler((error, command, _) -> {
                     if (!(error instanceof UserError
                             || error instanceof StoreException
                             || error instanceof DamagedLogException
@@ -86,7 +86,7 @@ public final class Main {
                         throw error;
                     }
                     System.err.println(error.getMessage());
-                    return CommandLine.ExitCode.SOFTWARE;
+                    return command.getCommandSpec().exitCodeOnExecutionException();
                 });
         commands.getCommandSpec()
                 .usageMessage()

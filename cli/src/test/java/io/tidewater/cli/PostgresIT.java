@@ -7,6 +7,8 @@ import com.google.common.base.Splitter;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.PostgresMirror;
 import io.tidewater.log.Epoch;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.postgres.database.Database;
@@ -72,6 +74,12 @@ class PostgresIT {
                 TestCluster.Output different = cluster.run("verify");
                 assertThat(different.exitCode()).isEqualTo(1);
                 assertThat(different.out()).contains("pgbench_accounts: DIFFERENT", "pgbench_tellers: 10 rows, equal");
+                assertThat(cluster.run("verify", "--sample", "1").exitCode())
+                        .as("a verify that compared nothing")
+                        .isEqualTo(2);
+
+                assertCharsOrderByTheirBytes(cluster, source);
+                assertUpOutwaitsAGapInServing(cluster);
 
                 assertARunningCaptureTakesUpAnExclusion(cluster, source, live);
 
@@ -160,6 +168,35 @@ class PostgresIT {
                 TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
         TestCluster.update(live, "SET tidewater.min_position = " + position);
         assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_branches")).containsExactly("1|4711");
+    }
+
+    private static void assertCharsOrderByTheirBytes(TestCluster cluster, Connection source) throws SQLException {
+        TestCluster.update(source, """
+                CREATE TABLE chars (k "char" PRIMARY KEY, id int);
+                INSERT INTO chars SELECT i::"char", i FROM generate_series(-128, 127) i""");
+        String position =
+                TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
+        try (Connection live = cluster.mirror("live")) {
+            TestCluster.update(live, "SET tidewater.min_position = " + position);
+            for (String query : List.of(
+                    "SELECT id FROM chars ORDER BY k",
+                    "SELECT id FROM chars ORDER BY k DESC LIMIT 1",
+                    "SELECT id FROM chars WHERE k > 'a' ORDER BY id",
+                    "SELECT id FROM chars WHERE k BETWEEN 'A' AND 'z' ORDER BY id",
+                    "SELECT count(*) FROM chars a JOIN chars b ON a.k < b.k AND b.id < 0",
+                    "SELECT greatest(k, 'z'), ARRAY[k] < '{a}', rank() OVER (ORDER BY k) FROM chars ORDER BY id",
+                    "SELECT array_agg(DISTINCT k), min(k), max(k) FROM chars")) {
+                assertThat(TestCluster.rows(live, query)).as(query).isEqualTo(TestCluster.rows(source, query));
+            }
+        }
+    }
+
+    private static void assertUpOutwaitsAGapInServing(TestCluster cluster) {
+        LocalCluster local = cluster.local();
+        local.stop("capture-1");
+        var lastStepOfUp = CompletableFuture.runAsync(() -> PostgresMirror.awaitFirstCopy(local));
+        cluster.run("start", "capture-1").succeeded();
+        lastStepOfUp.join();
     }
 
     private static void assertInstallKeepsAPatternThatARestoreLacks(TestCluster cluster, Connection source)

@@ -138,11 +138,22 @@ public final class LocalCluster {
         down.forEach(Ports::requireFree);
         Map<NodeSpec, Process> launched = new LinkedHashMap<>();
         down.forEach(node -> launched.put(node, processes.launch(config, node, false)));
+        var _ = awaitServing(launched);
+    }
+
+    /** A status in which every node serves. */
+    ClusterStatus awaitServing() {
+        return awaitServing(Map.of());
+    }
+
+    private ClusterStatus awaitServing(Map<NodeSpec, Process> launched) {
         Instant shown = Instant.now();
         var standstill = new Standstill(shown);
-        for (ClusterStatus status = ClusterStatus.collect(config);
-                !allServe(status);
-                status = ClusterStatus.collect(config)) {
+        while (true) {
+            ClusterStatus status = ClusterStatus.collect(config);
+            if (allServe(status)) {
+                return status;
+            }
             launched.forEach(this::requireAlive);
             requireKnownFormat(status);
             Instant now = Instant.now();

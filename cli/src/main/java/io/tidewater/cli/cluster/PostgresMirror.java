@@ -218,13 +218,12 @@ public final class PostgresMirror {
         return Primaries.askLastFollowed(config, PATIENCE, question);
     }
 
-    /** The least value among the nodes of a role that answer. */
+    /** The least value among the nodes of a role. One that has served may stop for a while, as for a new copy. */
     private static double gauge(LocalCluster cluster, Role role, String name) {
-        return cluster.status().nodes().stream()
-                .filter(node -> node.role() == role && node.serving())
+        return cluster.awaitServing().nodes().stream()
+                .filter(node -> node.role() == role)
                 .mapToDouble(node -> node.gauges().getOrDefault(name, 0).doubleValue())
                 .min()
-                .orElseThrow(() ->
-                        new UserError("No %s node serves any more. `tidewater status` says why.".formatted(role)));
+                .orElseThrow(() -> new UserError("The cluster has no %s node.".formatted(role)));
     }
 }

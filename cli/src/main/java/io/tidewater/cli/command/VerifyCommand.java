@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "verify",
         description =
-                "Compares source and mirror at one position, table by table, while traffic runs. Exits 1 on a difference.")
+                "Compares source and mirror at one position, table by table, while traffic runs. Exits 1 on a difference, and 2 if it could not compare.",
+        exitCodeOnExecutionException = 2)
 public final class VerifyCommand implements Callable<Integer> {
     @Mixin
     DirOption folder = new DirOption();

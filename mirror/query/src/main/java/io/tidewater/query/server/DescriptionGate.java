@@ -65,7 +65,8 @@ final class DescriptionGate {
     void check(Snapshot snapshot, String query) {
         if (holdsBack(snapshot, query)) {
             throw new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, Description.LACKING)
-                    .withHint(Description.REMEDY + (reads.isPinned() ? " This transaction keeps its position, so start a new one." : ""));
+                    .withHint(Description.REMEDY
+                            + (reads.isPinned() ? " This transaction keeps its position, so start a new one." : ""));
         }
     }
 }
