@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -257,6 +258,29 @@ class InstallationTest extends OnEachVersion {
                     .anyMatch(table -> MirrorRig.isReadable(mirror, table)
                             && MirrorRig.rows(mirror, table).equals(List.of("1|null", "2|null", "3|4")));
         });
+    }
+
+    @Test
+    void aRestoreMayDropWhatCaptureIsJustWriting() throws Exception {
+        rig.install();
+        String schema = Database.of(rig.config()).name();
+        try (Connection capture = rig.connect();
+                Connection restore = rig.connect();
+                var writing = capture.createStatement();
+                var dropping = restore.createStatement()) {
+            writing.execute("BEGIN; SELECT %s.keep('remembered', '{\"new\": 1}')".formatted(schema));
+            var drop = new FutureTask<>(
+                    () -> dropping.execute("BEGIN; DROP FUNCTION %s.remembered(); ROLLBACK".formatted(schema)));
+            Thread.ofVirtual().start(drop);
+            Eventually.until(
+                    "the drop waits",
+                    () -> !rig.query(
+                                    "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'")
+                            .isEmpty());
+            writing.execute("COMMIT");
+
+            assertThatCode(drop::get).doesNotThrowAnyException();
+        }
     }
 
     /** Where PostgreSQL has the fault that this prevents, the writer's later rows would never be sent. */

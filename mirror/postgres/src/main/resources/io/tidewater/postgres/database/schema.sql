@@ -5,11 +5,13 @@ CREATE SCHEMA IF NOT EXISTS @mirror@;
 -- Until ddl.sql replaces it, this keeps the event triggers from running what is half installed.
 CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN END $$;
 
--- Keeps a value as a function that returns it. Replacing one takes no lock, and plans hold it as a constant.
+-- Keeps a value as a function that returns it. Replacing one holds up no caller, and plans hold it as a constant.
 CREATE OR REPLACE FUNCTION @mirror@.keep (name text, value jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE body text := format('SELECT %L::jsonb', value);
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc('@mirror@.' || name) AND prosrc = body) THEN
+    -- This locks it against DROP alone, which then waits, where it would fail on a row that was replaced meanwhile.
+    PERFORM pg_get_object_address('function', ARRAY['@mirror@', name], '{}') WHERE to_regproc('@mirror@.' || name) IS NOT NULL;
     EXECUTE format('CREATE OR REPLACE FUNCTION @mirror@.%I() RETURNS jsonb LANGUAGE sql IMMUTABLE AS %L', name, body);
   END IF;
 END $$;
