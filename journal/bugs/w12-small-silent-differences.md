@@ -33,3 +33,5 @@ Of 42 steps of ordinary DDL, `VACUUM`, `GRANT` and changes of roles under writes
 Receipts now have the files that the DDL found, which prove that no rewrite came before it. `maintenanceAfterUnreadDdlHasNothingReadAgain` failed without that.
 On 18, so did DDL during that stop after a `VACUUM FULL` that capture had seen. The catalog is now stored with each new file, which `aFileThatCaptureHasSeenIsStillKnownAfterARestart` shows. With 2,000 tables that are not mirrored, the look at the catalog took 50 ms.
 `MigrationTest.aColumnThatIsRewrittenWithEventTriggersOffIsReadAgain` now lets capture see a `VACUUM FULL` before the next DDL. That made it weaker: it allows a copy that it once forbade. The strict form is `ddlStraightAfterVacuumFullCopiesNothing`, a known bug.
+
+**Tried to break it,** with ordinary migrations that capture read late. Those that ended in `VACUUM FULL`, `CLUSTER` or a cascaded drop of a default [had a right table copied](audit-blames-an-unread-migration.md).

@@ -668,6 +668,42 @@ class MigrationTest extends OnEachVersion {
         assertThat(readableAt(inserted)).containsExactly("other");
     }
 
+    @Test
+    void unreadDdlIsNotBlamedOnceAStatementWithoutANoticeHasWrittenTheSameRowOfTheCatalog() {
+        String filled = "ALTER TABLE # ADD d int NOT NULL DEFAULT 5; ALTER TABLE # ALTER d DROP DEFAULT";
+        String dropFunction = "DROP FUNCTION #_f CASCADE";
+        Map<String, List<String>> cases = Map.of(
+                "vacuumed", List.of(filled, "VACUUM FULL #"),
+                "clustered", List.of(filled, "CLUSTER # USING #_pkey"),
+                "added", List.of("ALTER TABLE # ADD d int", "ALTER TABLE # ALTER d SET DEFAULT #_f()", dropFunction),
+                "retyped", List.of("ALTER TABLE # ALTER c TYPE bigint, ALTER c SET DEFAULT #_f()", dropFunction),
+                "saved", List.of("BEGIN; SAVEPOINT s; " + filled + "; COMMIT", "VACUUM FULL #"),
+                "granted", List.of(filled, "BEGIN; SAVEPOINT s; GRANT SELECT (d) ON # TO PUBLIC; COMMIT"),
+                // PostgreSQL numbers all labels anew once there is no room between two.
+                "labelled", List.of("ALTER TYPE mood RENAME VALUE 'calm' TO 'serene'", """
+                        DO $$ BEGIN FOR n IN 1..30 LOOP
+                          EXECUTE format('ALTER TYPE mood ADD VALUE %L AFTER %L', n, 'serene');
+                        END LOOP; EXCEPTION WHEN duplicate_object THEN NULL; END $$"""));
+        rig.sql("CREATE TABLE other (id int); CREATE TYPE mood AS ENUM ('first', 'second', 'calm', 'wild')");
+        rig.sql("ALTER TYPE mood ADD VALUE 'zeroth' BEFORE 'first'");
+        cases.keySet().forEach(name -> rig.sql("""
+                CREATE TABLE # (id int PRIMARY KEY, c int); INSERT INTO # VALUES (1, 2);
+                CREATE FUNCTION #_f() RETURNS int RETURN 1""".replace("#", name)));
+        rig.sql("ALTER TABLE labelled ADD m mood; UPDATE labelled SET m = 'calm'");
+        rig.start();
+        Snapshot before = rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("INSERT INTO other VALUES (1)");
+        cases.forEach((name, statements) -> statements.forEach(it -> rig.sql(it.replace("#", name))));
+        rig.startCapture();
+        Snapshot after = rig.assertMirrored();
+
+        assertThat(cases.keySet())
+                .as("tables that were copied again")
+                .filteredOn(name -> MirrorRig.table(after, name).id() != MirrorRig.table(before, name).id())
+                .isEmpty();
+    }
+
     private List<String> readableAt(long placeInLog) {
         Snapshot then = rig.at(placeInLog);
         return then.tables().stream()

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -101,19 +102,23 @@ record Outline(
      *
      * @param awaited the relations that those name
      * @param writers the transactions that have written notices
+     * @param wrote whether that DDL wrote all these parts of a relation, whoever has written them since
      */
-    Optional<String> unexplainedDamage(SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers) {
-        Stream<List<Long>> ofColumns = Stream.concat(
+    Optional<String> unexplainedDamage(
+            SourceTable known, Set<Long> awaited, Supplier<Set<Long>> writers, BiPredicate<Long, List<Long>> wrote) {
+        List<Long> numbers = Stream.concat(
                         known.columns().stream()
                                 .filter(column -> !keeps(column))
                                 .map(SourceColumn::number),
                         IntStream.rangeClosed(known.lastColumnNumber() + 1, lastColumnNumber)
                                 .boxed())
-                .map(number -> columnWriters.getOrDefault(number, List.of()));
-        Stream<List<Long>> ofLabels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
-                .flatMap(oid -> Stream.ofNullable(labelWriters.get(oid)))
-                .map(List::of);
-        if (Stream.concat(ofColumns, ofLabels).anyMatch(ids -> Collections.disjoint(ids, writers.get()))) {
+                .filter(number -> Collections.disjoint(columnWriters.getOrDefault(number, List.of()), writers.get()))
+                .map(Integer::longValue)
+                .toList();
+        List<Long> labels = Maps.difference(spellings, known.spellings()).entriesDiffering().keySet().stream()
+                .filter(oid -> labelWriters.containsKey(oid) && !writers.get().contains(labelWriters.get(oid)))
+                .toList();
+        if (!wrote.test(known.oid(), numbers) || !wrote.test(UnseenDdl.SPELLINGS, labels)) {
             return Optional.of("its columns");
         }
         Set<Long> leaves = Set.copyOf(known.leaves());

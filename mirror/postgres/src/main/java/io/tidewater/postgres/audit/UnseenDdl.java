@@ -41,7 +41,7 @@ final class UnseenDdl {
     private static final String REWRITTEN = "DDL that fired no event trigger may have changed its values";
 
     /** See {@code versions} in {@code outline.sql}. */
-    private static final long SPELLINGS = 0;
+    static final long SPELLINGS = 0;
 
     private static final long INDEXES = 1;
     private static final long NAMES = 2;
@@ -179,7 +179,7 @@ final class UnseenDdl {
             if (!putOff.containsKey(oid)) {
                 compare(table.get(), now);
             } else if (now != null) {
-                now.unexplainedDamage(table.get().source(), awaited.keySet(), writers)
+                now.unexplainedDamage(table.get().source(), awaited.keySet(), writers, (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit))
                         .ifPresentOrElse(
                                 damage -> onDamage.accept(table.get(), damage),
                                 () -> suspectRewrite(table.get(), now, writers, endOfCommit));

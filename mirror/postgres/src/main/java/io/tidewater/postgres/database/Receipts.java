@@ -133,6 +133,13 @@ public final class Receipts implements AutoCloseable {
                 WHERE 0 = ANY (files) AND relation = ANY (?::bigint[])""", leaves, streamedThrough).isEmpty();
     }
 
+    /** Whether it wrote each of these columns of a table, by number, or for relation 0 each of these labels. */
+    public boolean awaitedDdlWrote(long relation, Collection<Long> parts, long streamedThrough) {
+        return parts.isEmpty() || awaitedAmong("""
+                SELECT place - '0/0', part FROM @mirror@.receipts, unnest(written) part
+                WHERE relation = %s AND part = ANY (?::bigint[])""".formatted(relation), parts, streamedThrough).containsAll(parts);
+    }
+
     /** @param query gives a place and one of the numbers in each row */
     private Set<Long> awaitedAmong(String query, Collection<Long> numbers, long streamedThrough) {
         return link().query(query, row -> Map.entry(row.getLong(1), row.getLong(2)), Longs.toArray(numbers)).stream()

@@ -20,6 +20,11 @@ DO $$ BEGIN
     -- A zero among the files means that it rewrote one which an earlier transaction had made.
     ALTER TABLE @mirror@.receipts ADD files bigint[], ADD types bigint[];
   END IF;
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.receipts'::regclass AND attname = 'written') THEN
+    -- The numbers of the table's columns that its transaction had written, or else the oids with new spellings.
+    -- The catalog forgets that once VACUUM FULL or the like, which leaves no receipt, writes the same row.
+    ALTER TABLE @mirror@.receipts ADD written bigint[];
+  END IF;
 END $$;
 
 -- Running an older version puts back an emit that writes none.
