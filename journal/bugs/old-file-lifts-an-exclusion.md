@@ -17,3 +17,5 @@ Release 0.3.0 cannot read a file that has the setting.
 **Not taken.** The file's time changes with each copy. The node's folder does not know whether the file was edited or put back.
 
 **What stays.** Choices that were replaced under 0.3.0 or earlier are not known.
+
+**Tried to break it.** Replacing an exclusion by a wider pattern [was refused too](wider-exclusion-refused.md).

@@ -303,6 +303,43 @@ class LastingExclusionsTest extends OnEachVersion {
         assertThat(contentsOnceServing()).isEqualTo(Map.of("users", List.of("1|hidden")));
     }
 
+    @Test
+    void aWiderExclusionNeedsNoRevisionUnlessItMissesWhatHasBeenRenamed() throws IOException {
+        rig.sql("""
+                CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn; CREATE TABLE drivers AS TABLE users;
+                CREATE TABLE pay (id int); CREATE TABLE pay2 (id int)""");
+        rig.start();
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "users.ssn");
+        rig.set("source.exclude_tables", "pay");
+        rig.startCapture();
+        assertThat(contentsOnceServing()).containsOnlyKeys("users", "drivers", "pay2");
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "*.ssn");
+        rig.set("source.exclude_tables", "pay*");
+        rig.startCapture();
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("users", ID, "drivers", ID));
+
+        rig.sql("ALTER TABLE users RENAME ssn TO legacy; ALTER TABLE pay RENAME TO wages");
+        Eventually.until("the mirror has recorded that", () -> {
+            String record = rig.settled().database().topic(Exclusions.RECORD).toString();
+            return record.contains("legacy") && record.contains("wages");
+        });
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "ssn*");
+        rig.set("source.exclude_tables", "pa*");
+        String[] refusals = {"lacks '*.ssn'", "lacks 'pay*'"};
+        assertThatThrownBy(rig::install).hasMessageContainingAll(refusals); // By the database's record.
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        rig.install();
+        rig.startCapture();
+        for (String refusal : refusals) {
+            rig.awaitProblem(refusal); // By the mirror's.
+        }
+    }
+
     private void assertRefusesOldFile() throws IOException {
         rig.startCapture();
         Eventually.until(

@@ -700,7 +700,8 @@ class MigrationTest extends OnEachVersion {
 
         assertThat(cases.keySet())
                 .as("tables that were copied again")
-                .filteredOn(name -> MirrorRig.table(after, name).id() != MirrorRig.table(before, name).id())
+                .filteredOn(name -> MirrorRig.table(after, name).id()
+                        != MirrorRig.table(before, name).id())
                 .isEmpty();
     }
 

@@ -179,7 +179,11 @@ final class UnseenDdl {
             if (!putOff.containsKey(oid)) {
                 compare(table.get(), now);
             } else if (now != null) {
-                now.unexplainedDamage(table.get().source(), awaited.keySet(), writers, (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit))
+                now.unexplainedDamage(
+                                table.get().source(),
+                                awaited.keySet(),
+                                writers,
+                                (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit))
                         .ifPresentOrElse(
                                 damage -> onDamage.accept(table.get(), damage),
                                 () -> suspectRewrite(table.get(), now, writers, endOfCommit));

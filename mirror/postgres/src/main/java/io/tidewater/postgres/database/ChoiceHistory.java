@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -24,29 +25,39 @@ import java.util.stream.Collectors;
  *
  * @param present the {@linkplain Exclusions#choice choice} in force
  * @param all those that have been in force
+ * @param keptOut for an exclusion in force, the full names of all that it keeps out, such as what has been renamed since
  */
-public record ChoiceHistory(Attributes present, List<Attributes> all) {
-    private static final ChoiceHistory NONE = new ChoiceHistory(Attributes.NONE, List.of());
+public record ChoiceHistory(
+        Attributes present, List<Attributes> all, BiFunction<Setting<String>, String, List<String>> keptOut) {
+    private static final ChoiceHistory NONE = new ChoiceHistory(Attributes.NONE, List.of(), (_, _) -> List.of());
 
     public static ChoiceHistory inMirror(Catalog.Stored catalog) {
         Attributes record = catalog.database().topic(Exclusions.RECORD);
-        return parse(record.get("choice"), record.get("choices"));
+        return parse(
+                record.get("choice"),
+                record.get("choices"),
+                (setting, pattern) -> Exclusions.keptOut(record, setting, pattern));
     }
 
     public static ChoiceHistory inDatabase(Link link) {
         return Installation.has(link, "settings")
                 ? link.one(
                         "SELECT s ->> 'choice', s ->> 'choices' FROM @mirror@.settings() s",
-                        row -> parse(Optional.ofNullable(row.getString(1)), Optional.ofNullable(row.getString(2))))
+                        row -> parse(
+                                Optional.ofNullable(row.getString(1)),
+                                Optional.ofNullable(row.getString(2)),
+                                (setting, pattern) -> Exclusions.keptOut(link, setting, pattern)))
                 : NONE;
     }
 
-    private static ChoiceHistory parse(Optional<String> present, Optional<String> all) {
+    private static ChoiceHistory parse(
+            Optional<String> present, Optional<String> all, BiFunction<Setting<String>, String, List<String>> keptOut) {
         return present.isEmpty() || all.isEmpty()
                 ? NONE
                 : new ChoiceHistory(
                         Json.parse(present.get().getBytes(UTF_8), Attributes.class),
-                        List.of(Json.parse(all.get().getBytes(UTF_8), Attributes[].class)));
+                        List.of(Json.parse(all.get().getBytes(UTF_8), Attributes[].class)),
+                        keptOut);
     }
 
     /** Settings that the operator has just changed. If they choose other tables or columns, they are the next revision. */
@@ -78,17 +89,23 @@ public record ChoiceHistory(Attributes present, List<Attributes> all) {
     private Set<String> openings(Attributes choice) {
         Set<String> found = new LinkedHashSet<>();
         for (Setting<String> setting : List.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS)) {
-            Sets.difference(patterns(present, setting), patterns(choice, setting))
+            Sets.difference(patterns(present, setting), patterns(choice, setting)).stream()
+                    .filter(pattern -> !covers(choice, setting, pattern)
+                            || !keptOut.apply(setting, pattern).stream()
+                                    .allMatch(name -> covers(choice, setting, name)))
                     .forEach(pattern -> found.add("%s lacks '%s'".formatted(setting.name(), pattern)));
         }
         for (Setting<String> setting :
                 List.of(Settings.SOURCE_TABLES, Settings.SOURCE_ALLOW_TABLES, Settings.SOURCE_ALLOW_COLUMNS)) {
-            if (!patterns(present, setting).contains("*")) {
-                Sets.difference(patterns(choice, setting), patterns(present, setting))
-                        .forEach(pattern -> found.add("%s has '%s'".formatted(setting.name(), pattern)));
-            }
+            patterns(choice, setting).stream()
+                    .filter(pattern -> !covers(present, setting, pattern))
+                    .forEach(pattern -> found.add("%s has '%s'".formatted(setting.name(), pattern)));
         }
         return found;
+    }
+
+    private static boolean covers(Attributes choice, Setting<String> setting, String item) {
+        return Patterns.covers(setting, text(choice, setting), item);
     }
 
     private static Set<String> patterns(Attributes choice, Setting<String> setting) {

@@ -1,7 +1,11 @@
 package io.tidewater.postgres.database;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
 import io.tidewater.base.Setting;
@@ -14,6 +18,7 @@ import io.tidewater.table.schema.ExcludedColumn;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -98,6 +103,36 @@ public final class Exclusions {
                 "SELECT EXISTS (SELECT FROM jsonb_path_query(@mirror@.remembered(), ?::jsonpath) list WHERE jsonb_exists(list, ?))",
                 lists,
                 pattern);
+    }
+
+    /** The full names of the tables or columns that one pattern of a setting keeps out now. */
+    static List<String> keptOut(Link link, Setting<String> setting, String pattern) {
+        String query = setting.equals(Settings.SOURCE_EXCLUDE_TABLES) ? """
+                SELECT @mirror@.qualified_name(coalesce(pg_partition_root(oid), oid)) FROM pg_class
+                WHERE CASE WHEN relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384
+                  THEN ? = ANY (@mirror@.excluded_by(oid)) END""" : """
+                SELECT @mirror@.qualified_name(oid) || '.' || (hidden).name FROM (
+                  SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384 OFFSET 0) c,
+                  @mirror@.hidden_columns(oid) WHERE ? = ANY ((hidden).patterns)""";
+        return link.query(query, row -> row.getString(1), pattern);
+    }
+
+    /** The same by the mirror's {@link #RECORD}. */
+    static List<String> keptOut(Attributes record, Setting<String> setting, String pattern) {
+        Predicate<JsonNode> hasPattern =
+                list -> Streams.stream(list).anyMatch(it -> it.asText().equals(pattern));
+        Stream<JsonNode> tables = record.values().entrySet().stream()
+                .filter(entry -> entry.getKey().matches("[0-9]+"))
+                .map(entry -> Json.parse(entry.getValue().getBytes(UTF_8), JsonNode.class));
+        return setting.equals(Settings.SOURCE_EXCLUDE_TABLES)
+                ? tables.filter(table -> hasPattern.test(table.path("excluded_by")))
+                        .map(table -> table.path("name").asText())
+                        .toList()
+                : tables.flatMap(table -> Streams.stream(table.path("hidden"))
+                                .filter(column -> hasPattern.test(column.path("patterns")))
+                                .map(column -> table.path("name").asText() + "."
+                                        + column.path("name").asText()))
+                        .toList();
     }
 
     private record Hidden(int number, String name, List<String> patterns) {}

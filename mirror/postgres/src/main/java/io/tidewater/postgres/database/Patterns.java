@@ -1,8 +1,11 @@
 package io.tidewater.postgres.database;
 
 import com.google.common.base.Splitter;
+import io.tidewater.base.Setting;
+import io.tidewater.base.Settings;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Turns lists such as {@code orders,sales.*} into regular expressions over dotted names. */
@@ -30,16 +33,25 @@ final class Patterns {
         return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list);
     }
 
+    /** Whether a list of a setting matches a full name, or all that a pattern does. Only a star matches a star. */
+    static boolean covers(Setting<String> setting, String list, String item) {
+        int parts = Set.of(Settings.SOURCE_EXCLUDE_COLUMNS, Settings.SOURCE_ALLOW_COLUMNS)
+                        .contains(setting)
+                ? 3
+                : 2;
+        return qualified(item, parts).matches("(?s)" + expression(list, parts));
+    }
+
+    private static String qualified(String item, int parts) {
+        return "*."
+                        .repeat(Math.max(
+                                0, parts - Splitter.on('.').splitToList(item).size()))
+                + item;
+    }
+
     private static String expression(String list, int parts) {
         return items(list).stream()
-                .map(item -> "*."
-                                .repeat(Math.max(
-                                        0,
-                                        parts
-                                                - Splitter.on('.')
-                                                        .splitToList(item)
-                                                        .size()))
-                        + item)
+                .map(item -> qualified(item, parts))
                 .map(item -> item.replaceAll("[\\p{Punct}&&[^*_]]", "\\\\$0").replace("*", ".*"))
                 .collect(Collectors.joining("|", "^(", ")$"));
     }

@@ -135,7 +135,8 @@ public final class Receipts implements AutoCloseable {
 
     /** Whether it wrote each of these columns of a table, by number, or for relation 0 each of these labels. */
     public boolean awaitedDdlWrote(long relation, Collection<Long> parts, long streamedThrough) {
-        return parts.isEmpty() || awaitedAmong("""
+        return parts.isEmpty()
+                || awaitedAmong("""
                 SELECT place - '0/0', part FROM @mirror@.receipts, unnest(written) part
                 WHERE relation = %s AND part = ANY (?::bigint[])""".formatted(relation), parts, streamedThrough).containsAll(parts);
     }

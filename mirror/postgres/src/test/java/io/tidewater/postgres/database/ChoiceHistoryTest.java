@@ -45,12 +45,48 @@ class ChoiceHistoryTest {
                 .doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "source.exclude_columns, '', public.staff.ssn, public.*.ssn",
+        "source.exclude_columns, '', ssn, *.*.ssn",
+        "source.exclude_tables, '', public.pay, public.pay*",
+        "source.exclude_tables, '', pay_*, pay*",
+        "source.tables, orders, order*, orders",
+        "source.allow_tables, public.pay, pay, public.pay",
+        "source.allow_columns, doors.pin, pin, doors.pin"
+    })
+    void norDoesAPatternThatLetsInNoMore(String setting, String earlier, String present, String next) {
+        ChoiceHistory history = historyOf(with(setting, earlier), with(setting, present));
+
+        assertThatCode(() -> history.refuseOldFile(with(setting, next))).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "source.exclude_columns, public.staff.ssn, public.*.ssn",
+        "source.exclude_tables, public.pay, pay",
+        "source.exclude_tables, pay, pay*",
+        "source.exclude_tables, pay*s, pay*",
+        "source.tables, order*, orders",
+        "source.allow_columns, pin, doors.pin"
+    })
+    void aPatternThatOverlapsInPartStillNeedsOne(String setting, String earlier, String present) {
+        ChoiceHistory history = historyOf(with(setting, earlier), with(setting, present));
+
+        assertThatThrownBy(() -> history.refuseOldFile(with(setting, earlier))).hasMessageContaining(setting);
+    }
+
+    private static ClusterConfig with(String setting, String value) {
+        return FIRST.withSettings(Map.of(setting, value));
+    }
+
     /** As {@code up --set} does. */
     private static ClusterConfig set(ClusterConfig config, String setting, String value) {
         return ChoiceHistory.revised(config, config.withSettings(Map.of(setting, value)));
     }
 
     private static ChoiceHistory historyOf(ClusterConfig old, ClusterConfig now) {
-        return new ChoiceHistory(Exclusions.choice(now), List.of(Exclusions.choice(old), Exclusions.choice(now)));
+        return new ChoiceHistory(
+                Exclusions.choice(now), List.of(Exclusions.choice(old), Exclusions.choice(now)), (_, _) -> List.of());
     }
 }
