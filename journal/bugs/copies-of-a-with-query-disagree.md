@@ -14,5 +14,9 @@ A `ROWS` frame with `EXCLUDE GROUP` or `TIES` gets `0A000` there, since more key
 **Tests.** `DifferentialTest.allWhoReadACorrelatedWithSeeTheSameRows`, whose eight forms all gave false before. Lines of `corpus/mended.sql` hold that a known order still comes first. The generator's `open_rows` compares such a query with itself.
 
 **Cost.** These steps sort by more keys, and read all the columns that the `WITH` query selects. Their ordered aggregates hold a group's rows in memory.
+Over 450,000 rows on a loaded machine, `sum` of floats took 1 s, `stddev` 3 to 4 s and `corr` 10 s, where 0.3.0 took 0.2 to 0.5 s. More rows can still get `53200`. Unsorted sums would let readers differ in the last digit, and so fail `v = (SELECT max(v) FROM w)`.
+
+**Tried to break it.** A tester (a model) found that [a fallback lost its place](fallback-arm-was-sorted-by-value.md), and that `corr` got `53200` with a heap of 1 GB.
+Each sum of a statistic's pieces now sorts only its own values, and that query is answered. A `MATERIALIZED` query is not sorted if its only reader is outside any further subquery.
 
 **Not covered.** Rows that are alike in all that a step reads can still swap places between two windows of different orders.

@@ -324,6 +324,8 @@ class DifferentialTest {
                 "SELECT id, last_value(id) OVER (ORDER BY b) AS v FROM crowd WHERE a = x",
                 "SELECT b AS id, string_agg(id::text, ',') AS v FROM crowd WHERE a = x GROUP BY b",
                 "SELECT b AS id, sum(id / 7::float8 * (id % 3 - 1)) AS v FROM crowd WHERE a = x GROUP BY b",
+                "SELECT b AS id, stddev(exp(id % 61 / 3::float8)) AS v FROM crowd WHERE a = x GROUP BY b",
+                "SELECT id, b AS v FROM crowd WHERE a = x UNION ALL SELECT 0, 0 LIMIT 50",
                 "SELECT id, v FROM numbered WHERE a = x"
             })
     void allWhoReadACorrelatedWithSeeTheSameRows(String shared) {
@@ -349,6 +351,14 @@ class DifferentialTest {
     }
 
     /** The rows are enough for several of the engine's threads, whose order differs from one run to the next. */
+    @Test
+    void aMaterializedWithGivesTheSameRowsToEachRunOfItsOnlyReader() {
+        holdsOfACrowd("""
+                SELECT (WITH w AS MATERIALIZED (SELECT id FROM crowd WHERE a = x ORDER BY b LIMIT 1)
+                        SELECT count(DISTINCT (SELECT id + y - y FROM w)) = 1 FROM generate_series(1, 8) y)
+                FROM generate_series(0, 3) x""");
+    }
+
     private static void holdsOfACrowd(String query) {
         String crowd = "(SELECT id, id % 4 AS a, id % 7 AS b FROM generate_series(1, 150000) id GROUP BY id) c";
 

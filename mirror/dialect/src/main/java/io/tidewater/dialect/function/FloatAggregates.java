@@ -142,6 +142,12 @@ public final class FloatAggregates {
                         exactly);
     }
 
+    /** Whether it is one of a statistic's sums of pieces, for which one order is as good as another. */
+    public static boolean sumsPieces(Aggregate call) {
+        return call.function().equals("sum")
+                && call.arguments().getFirst().isCallOf(FunctionTable.operation("#minus"));
+    }
+
     private static Expr row(Site site) {
         List<Expr> values = site.arguments().stream()
                 .map(each -> site.cast(Choices.once(each), SqlType.FLOAT8))

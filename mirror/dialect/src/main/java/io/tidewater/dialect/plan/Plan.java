@@ -209,6 +209,10 @@ public sealed interface Plan {
             return new Select(with, from, where, outputs, other);
         }
 
+        public Select reading(Plan other) {
+            return new Select(with, other, where, outputs, arrangement);
+        }
+
         public Select projecting(List<Projection> others) {
             return new Select(with, from, where, others, arrangement);
         }

@@ -44,6 +44,9 @@ final class CommonTables {
     /** The tables at the head that a copy reads. */
     private final Set<CommonTable> readByCopies = new HashSet<>();
 
+    /** The tables that are computed once for each run of the query that defines them. */
+    private final Set<CommonTable> readOnce = new HashSet<>();
+
     private final Map<Plan.Select, String> subqueries = new HashMap<>();
     private final Map<CommonTable, Integer> depths = new HashMap<>();
     /** The definitions of deep steps, each after those that it reads. */
@@ -61,6 +64,22 @@ final class CommonTables {
         this.plans = plans;
     }
 
+    /** Call this before a select is written. A sole reader within a further subquery would compute its table for each row. */
+    void noteReaders(Plan.Select select) {
+        select.with().stream()
+                .filter(table -> table.references() == 1 && readsDirectly(select.from(), table))
+                .forEach(readOnce::add);
+    }
+
+    private static boolean readsDirectly(Plan plan, CommonTable table) {
+        return switch (plan) {
+            case Plan.Reference reference -> reference.table().equals(table);
+            case Plan.Select select -> readsDirectly(select.from(), table);
+            case Plan.Join join when join.isLateral() -> readsDirectly(join.left(), table);
+            default -> plan.inputs().stream().anyMatch(input -> readsDirectly(input, table));
+        };
+    }
+
     /** The table as an item of a FROM clause. */
     String item(CommonTable table) {
         if (table.equals(inRounds)) {
@@ -76,7 +95,7 @@ final class CommonTables {
         } else if (table.plan().isVolatile()) {
             throw PgException.unsupported("a volatile function in a WITH query that reads an outer row");
         } else if (!table.isRecursive()) {
-            return "(" + copy(table.isShared(), () -> plans.query(table.plan())) + ")";
+            return "(" + copy(table.isShared() && !readOnce.contains(table), () -> plans.query(table.plan())) + ")";
         }
         // The recursion is among the tables that it reads, and the others that read an outer row are written within it.
         table.plan().commonTables().stream()

@@ -171,7 +171,7 @@ public final class PlanWriter {
                         .filter(_ -> !outerValues.isWithinCorrelated() && commonTables.canRunInRounds(select))
                         .flatMap(recursion -> stopping(select, recursion))
                         .orElseGet(() ->
-                                select(Partitions.keptApart(commonTables.isInCopy() ? Ties.broken(select) : select)));
+                                select(Partitions.keptApart(commonTables.isInCopy() ? Ties.broken(select) : Arms.inTurn(select))));
             case Plan.Grouping grouping ->
                 commonTables.deeper(
                         grouping,
@@ -188,6 +188,7 @@ public final class PlanWriter {
     }
 
     private String select(Plan.Select select) {
+        commonTables.noteReaders(select);
         Plan.Arrangement arrangement = select.arrangement();
         String outputs = projections(select.outputs().stream()
                 .filter(output -> used.containsKey(output.slot())

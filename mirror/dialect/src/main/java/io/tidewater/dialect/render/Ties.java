@@ -1,6 +1,7 @@
 package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
@@ -28,14 +29,14 @@ final class Ties {
 
     private final Sequence sequence;
 
-    private Ties(Plan from, List<Expr> values) {
+    private Ties(Plan from, List<SortKey> arms, List<Expr> values) {
         Set<Slot> read = Plan.slotsReadBy(values);
         List<Slot> shown = from.slots().stream().filter(read::contains).toList();
-        sequence = Sequence.by(shown.isEmpty() ? List.of() : keys(Stream.concat(primaryKeys(from), shown.stream())));
+        sequence = Sequence.by(shown.isEmpty() ? List.of() : Sequence.by(keys(Stream.concat(primaryKeys(from), shown.stream()))).after(arms));
     }
 
     /** They come first, since PostgreSQL often meets the rows in their order. */
-    private static Stream<Slot> primaryKeys(Plan from) {
+    static Stream<Slot> primaryKeys(Plan from) {
         return switch (from) {
             case Plan.Scan scan ->
                 scan.slots().stream()
@@ -70,28 +71,34 @@ final class Ties {
 
     static Plan.Select broken(Plan.Select select) {
         Plan.Arrangement cut = select.arrangement();
+        boolean sorts = chooses(cut) && !isOneStream(select);
+        Arms arms = sorts || select.expressions().stream().anyMatch(each -> each.contains(Aggregate.class::isInstance))
+                ? Arms.of(select.from())
+                : new Arms(select.from(), List.of());
         var ties = new Ties(
                 select.from(),
+                arms.order(),
                 Stream.concat(values(select.outputs()), cut.order().stream().map(SortKey::value))
                         .toList());
         List<Projection> outputs = ties.broken(select.outputs());
         List<SortKey> order = SortKey.map(cut.order(), ties::broken);
-        if (chooses(cut) && !isOneStream(select)) {
+        if (sorts) {
             // Rows that were alike may differ in their windows.
             Stream<Expr> windows =
                     values(outputs).flatMap(value -> value.parts().stream()).filter(Aggregate.class::isInstance);
             order = ties.sequence.after(
                     Sequence.by(keys(windows)).after(Sequence.by(cut.usual()).after(order)));
         }
-        return select.projecting(outputs)
+        return select.reading(arms.rows()).projecting(outputs)
                 .arranged(new Plan.Arrangement(cut.distinctOn(), order, cut.limit(), cut.offset()));
     }
 
     /** All its aggregates take the rows in one order, so that the lists which they collect still match. */
     static Plan.Grouping broken(Plan.Grouping grouping) {
-        var ties = new Ties(grouping.from(), values(grouping.aggregates()).toList());
+        Arms arms = Arms.of(grouping.from());
+        var ties = new Ties(grouping.from(), arms.order(), values(grouping.aggregates()).toList());
         return new Plan.Grouping(
-                grouping.from(),
+                arms.rows(),
                 grouping.where(),
                 grouping.keys(),
                 grouping.sets(),
@@ -131,8 +138,11 @@ final class Ties {
         if (!dependsOnOrder(call) || call.clauses().distinct()) {
             return call;
         }
-        return new Aggregate(
-                call.function(), call.type(), call.arguments(), call.clauses().ordered(sequence.after(order)));
+        // Each sum sorts its own copy of its keys, and a statistic has up to twenty.
+        List<SortKey> keys = FloatAggregates.sumsPieces(call)
+                ? List.of(SortKey.ascending(call.arguments().getFirst()))
+                : sequence.after(order);
+        return new Aggregate(call.function(), call.type(), call.arguments(), call.clauses().ordered(keys));
     }
 
     private static boolean dependsOnOrder(Aggregate call) {

@@ -213,3 +213,13 @@ SELECT id IN (a, 3, generate_series(1, 2)) FROM pairs
 SELECT id, ARRAY(SELECT generate_series(1, 3) IN (a, b)) FROM pairs
 WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 1500) SELECT 0 UNION ALL (SELECT i FROM r JOIN pairs ON id + 1200 = i LIMIT 100)
 WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 15), l AS (SELECT i FROM r JOIN pairs ON id = i LIMIT 100) SELECT i FROM l EXCEPT SELECT a FROM pairs
+SELECT id, (WITH w AS (SELECT id + 90 AS e FROM pairs q WHERE q.id = p.id AND id % 2 = 0 UNION ALL SELECT 50 LIMIT 1) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS MATERIALIZED (SELECT id + 90 AS e FROM pairs q WHERE q.id = p.id AND id % 2 = 0 UNION ALL SELECT 50 LIMIT 1) SELECT e FROM w) FROM pairs p
+SELECT id, (WITH w AS ((SELECT id AS e FROM pairs q WHERE q.id < p.id ORDER BY id DESC) UNION ALL SELECT -1 WHERE p.id > 5 UNION ALL SELECT -2 LIMIT 1) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT e FROM (SELECT -id AS e FROM pairs q WHERE q.id < p.id UNION ALL SELECT -50) s WHERE e <> 0 LIMIT p.id / p.id) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH u AS (SELECT p.id + 90 AS e UNION ALL SELECT 50), w AS (SELECT e FROM u LIMIT 1) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT e FROM (SELECT p.id + 90 AS e UNION ALL SELECT 50) s JOIN pairs q ON q.id = p.id LIMIT 1) SELECT a.e + b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT string_agg(v, '/') AS e FROM (SELECT 'head' AS v UNION ALL SELECT p.id::text UNION ALL SELECT 'foot') s) SELECT a.e || b.e FROM w a, w b) FROM pairs p
+SELECT id, (WITH w AS (SELECT e, row_number() OVER () AS n FROM (SELECT p.id + 90 AS e UNION ALL SELECT 50) s) SELECT sum(a.e * b.n) FROM w a JOIN w b USING (e)) FROM pairs p
+SELECT id, (SELECT id + 90 FROM pairs q WHERE q.id = p.id AND id % 2 = 0 UNION ALL SELECT 50 LIMIT 1) FROM pairs p
+SELECT id, nullif((SELECT id + 90 FROM pairs q WHERE q.id = p.id AND id % 2 = 0 UNION ALL SELECT 50 LIMIT 1), 0) FROM pairs p

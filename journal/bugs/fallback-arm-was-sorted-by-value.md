@@ -1,0 +1,17 @@
+# A correlated `UNION ALL … LIMIT 1` gave the least value, not the first arm's
+
+**Found by** a tester (a model) who read the fixes of [`WITH` queries](copies-of-a-with-query-disagree.md) and [repeated subqueries](subquery-row-was-torn.md).
+
+**How it showed.** `SELECT price FROM special WHERE id = c.id UNION ALL SELECT 50 LIMIT 1` gave 50 for a special price of 90, in a `WITH` query that was read twice or `MATERIALIZED`, and within `nullif`.
+
+**Cause.** `Ties` sorted the rows by their values, so that all copies agree. Without any sort, the engine takes whichever arm its threads deliver first.
+
+**Fix.** `Arms` numbers the arms, and passes on each one's own order and primary key. `Ties` sorts by those first, and so does any other correlated limit that has no order.
+
+**Failed try.** Only dropping the sort for a `MATERIALIZED` query with one reader still gave the second arm's row.
+
+**Tests.** The lines of `corpus/mended.sql` with `UNION ALL` in a subquery. `DifferentialTest.allWhoReadACorrelatedWithSeeTheSameRows` holds that readers still agree.
+
+**Cost.** A correlated limit over `UNION ALL` sorts its rows.
+
+**Not covered.** The arms still have no order in an aggregate that is not copied, or when they come through another `WITH` query that is itself shared. The manual promises none.
