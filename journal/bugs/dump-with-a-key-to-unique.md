@@ -13,3 +13,5 @@
 **Left.** A collation that only a view names is not dumped. Like the source's other types, it must be created before the restore.
 
 **Cost.** None.
+
+**Tried to break it.** A tester (a model) named a foreign key `<table>_pkey`, and the restore failed. `KeyNames` now avoids the names of foreign keys too.

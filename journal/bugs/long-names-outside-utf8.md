@@ -14,3 +14,5 @@ If another column had exactly the cut name, a query, a view and a stored generat
 **Left.** In the `EUC` encodings each character beyond ASCII counts as two bytes. A name that is too long for PostgreSQL, and has one of the rare characters of three or four, is cut later than there.
 
 **Cost.** A statement with a long name beyond ASCII waits for a starting node to learn the encoding.
+
+**Tried to break it.** A tester (a model) found that comparing a catalog's column with such a name got `0A000`, as did `current_schema`. In an encoding of one byte a cast to `name` now keeps 63 characters. The same tester found [a dump that failed](dump-failed-on-names-beyond-ascii.md).

@@ -11,3 +11,5 @@
 **Test.** `LexerTest.foldsLettersAsTheSourceDoes`.
 
 **Cost.** None.
+
+**Tried to break it.** A tester (a model) found that the input of `regtype` was neither folded nor cut, so `to_regtype` gave NULL. It now follows `NameRules`; `encoding-win1252.sql` tests the cut.

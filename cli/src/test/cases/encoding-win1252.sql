@@ -8,8 +8,12 @@ CREATE VIEW sizes AS SELECT id, octet_length(name) FROM people;
 CREATE SCHEMA ééééééééééééééééééééééééééééééé_schema;
 CREATE TABLE ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table (id int PRIMARY KEY, ééééééééééééééééééééééééééééééé_ int, ééééééééééééééééééééééééééééééé_net int, twice int GENERATED ALWAYS AS (ééééééééééééééééééééééééééééééé_net * 2) STORED);
 INSERT INTO ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table VALUES (1, 9000, 100);
+CREATE TYPE ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_type_that_has_a_name_of_the_full_length AS ENUM ('a');
+CREATE TABLE typed (id int PRIMARY KEY, e ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_type_that_has_a_name_of_the_full_length);
 CREATE VIEW amounts AS SELECT ééééééééééééééééééééééééééééééé_net AS amount FROM ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table;
+CREATE TABLE "Škoda" ("€" int PRIMARY KEY); COMMENT ON TABLE "Škoda" IS 'in €'; CREATE VIEW prices AS SELECT "€" FROM "Škoda";
 -- check
+SELECT pg_get_indexdef(conindid), pg_get_indexdef(conindid, 1, false), pg_get_constraintdef(oid), obj_description(conrelid, 'pg_class'), pg_get_viewdef('prices') IS NULL FROM pg_constraint WHERE conrelid = '"Škoda"'::regclass;
 SELECT ééééééééééééééééééééééééééééééé_net, twice, amount, ééééééééééééééééééééééééééééééé_ééééééééééééééééééééééééééééééé_.id FROM ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table ééééééééééééééééééééééééééééééé_ééééééééééééééééééééééééééééééé_, amounts;
 SELECT 'ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_table'::regclass;
 SELECT * FROM people JOIN sizes USING (id) ORDER BY id;
@@ -23,7 +27,9 @@ SELECT left(name, 3), right(name, 6), substr(name, 4), substring(name, 1, 3), lp
 SELECT string_agg(name, 'é' ORDER BY id), min(name), max(name COLLATE "POSIX"), count(*) FILTER (WHERE name > 'é') FROM people WHERE id NOT IN (2, 3);
 SELECT name FROM people ORDER BY name; -- or 0A000
 SELECT name FROM people ORDER BY name COLLATE "POSIX" LIMIT 4; -- or 0A000
-SELECT length(repeat('é', 70)::name); -- or 0A000
+SELECT length(repeat('é', 70)::name), repeat('é', 40)::name, '{ééééééééééééééééééééééééééééééé_table}'::name[];
+SELECT column_name FROM information_schema.columns WHERE table_name = 'ééééééééééééééééééééééééééééééé_table' ORDER BY ordinal_position;
+SELECT 'ééééééééééééééééééééééééééééééé_schema.ééééééééééééééééééééééééééééééé_type_that_has_a_name_of_the_full_length_and_more'::regtype, to_regtype('Étape');
 SELECT relname FROM pg_class WHERE relname ~ '^(people)$';
 SELECT id FROM people WHERE name LIKE chr(128) || '%' OR name ~ '[à-ÿ]' ORDER BY id;
 SELECT id FROM people WHERE name ~ '[Š-Ž]' ORDER BY id; -- or 0A000

@@ -52,6 +52,8 @@ class GrantsIT {
                 CREATE TABLE crm.agents (id int PRIMARY KEY, code text UNIQUE, boss text CONSTRAINT unrestorable_key REFERENCES crm.agents (code));
                 CREATE TABLE crm.agents_pkey1 (); CREATE TABLE crm.nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn (id int PRIMARY KEY);
                 ALTER INDEX crm.agents_pkey RENAME TO agents_key; CREATE TABLE crm.agents_pkey ();
+                CREATE TYPE crm.état AS ENUM ('a');
+                CREATE TABLE crm.tasks (id int CONSTRAINT task_key PRIMARY KEY CONSTRAINT tasks_pkey REFERENCES crm.calls, state crm.état);
                 COMMENT ON TABLE crm.calls IS 'who rang';
                 CREATE VIEW crm.a_won AS SELECT id, note FROM crm.calls WHERE stage = 'won';
                 CREATE VIEW crm.a_first AS SELECT min(id) FROM crm.a_won;

@@ -48,6 +48,17 @@ final class PredicateAnalyzer {
                 && operands.getFirst() instanceof Node.Row
                 && operands.getLast() instanceof Node.Subquery(Query query)) {
             return withOnlyRow(operator.symbol(), row(operands.getFirst()), query);
+        } else if (operator.symbol().matches("=|<>")
+                && operands.getFirst() instanceof Node.Subscript(Node.Name column, Node.Numeral(String index))
+                && index.equals("0")
+                && operands.getLast() instanceof Node.Text(String letter)
+                && letter != null
+                && letter.matches("\\p{ASCII}")
+                && expressions.analyze(column).type().is(Kind.NAME)) {
+            // This test of pg_dump's must pass over names whose first byte is no character.
+            Expr starts = functions.inline(
+                    "starts_with($1::text, $2)", List.of(expressions.analyze(column), Expr.text(letter)));
+            return operator.symbol().equals("=") ? starts : Core.not(starts);
         }
         List<Expr> values = expressions.all(operands);
         try {

@@ -63,9 +63,9 @@ final class EncodingRules {
         table.scalar("#source_bytea(text, text) text")
                 .java((String text, String encoding) ->
                         SourceEncoding.named(encoding).byteaInput(text));
-        table.scalar("#source_name(text, text) text")
+        table.scalar("#source_name(text, text) name")
                 .java((String text, String encoding) ->
-                        SourceEncoding.named(encoding).nameInput(text));
+                        SourceEncoding.named(encoding).nameOf(text));
         table.scalar("#source_regex(text, text) text")
                 .java((String pattern, String encoding) ->
                         SourceEncoding.named(encoding).regex(pattern));
@@ -114,7 +114,7 @@ final class EncodingRules {
             case "ascii" -> site.call("#source_ascii", site.at(0), named);
             case "#read_bytea" -> usual.build(replacing(site, 0, site.call("#source_bytea", site.at(0), named)));
             case "#read_jsonb" -> site.call("#source_jsonb", usual.build(site), named);
-            case "#read_name" -> usual.build(replacing(site, 0, site.call("#source_name", site.at(0), named)));
+            case "#read_name" -> site.call("#source_name", site.at(0), named);
             default -> usual.build(site);
         };
     }

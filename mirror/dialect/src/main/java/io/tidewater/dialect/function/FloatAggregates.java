@@ -144,8 +144,7 @@ public final class FloatAggregates {
 
     /** Whether it is one of a statistic's sums of pieces, for which one order is as good as another. */
     public static boolean sumsPieces(Aggregate call) {
-        return call.function().equals("sum")
-                && call.arguments().getFirst().isCallOf(FunctionTable.operation("#minus"));
+        return call.function().equals("sum") && call.arguments().getFirst().isCallOf(FunctionTable.operation("#minus"));
     }
 
     private static Expr row(Site site) {

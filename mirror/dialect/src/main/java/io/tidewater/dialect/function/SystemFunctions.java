@@ -13,6 +13,7 @@ import io.tidewater.dialect.value.Texts;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.LiteralRules;
 import io.tidewater.pgwire.sql.NameLength;
 import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.pgwire.sql.Quoting;
@@ -20,6 +21,8 @@ import io.tidewater.pgwire.sql.Token;
 import io.tidewater.pgwire.sql.TypeName;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What tools use to read the catalog, and the functions that belong to no family. */
@@ -85,6 +88,16 @@ final class SystemFunctions {
         return fromEnd <= parts.size() ? parts.get(parts.size() - (int) fromEnd) : null;
     }
 
+    private static String printedTypeName(String written, NameRules rules) {
+        var literals = new LiteralRules(LiteralRules.USUAL.version(), Optional.empty(), rules);
+        TypeName parsed = TypeName.parse(Lexer.split(written, () -> literals).stream()
+                .map(Lexer.Span::sql)
+                .collect(Collectors.joining(";")));
+        return (parsed.schema() == null ? "" : Quoting.identifierIfNeeded(parsed.schema()) + ".")
+                + Quoting.identifierIfNeeded(parsed.name())
+                + (parsed.array() ? "[]" : "");
+    }
+
     private static void objectIds(FunctionTable table) {
         table.scalar("#name_part(text, int4)").by(site -> {
             NameRules rules = site.functions().catalog().nameRules();
@@ -136,12 +149,17 @@ final class SystemFunctions {
                     .map(type -> (parsed.array() ? type.array() : type).oid())
                     .orElse(null);
         });
-        table.scalar("#user_type_name(text) text").java((String name) -> {
-            TypeName parsed = TypeName.parse(name);
-            return (parsed.schema() == null ? "" : Quoting.identifierIfNeeded(parsed.schema()) + ".")
-                    + Quoting.identifierIfNeeded(parsed.name())
-                    + (parsed.array() ? "[]" : "");
+        table.scalar("#user_type_name(text)").by(site -> {
+            NameRules rules = site.functions().catalog().nameRules();
+            return site.call(
+                    "#printed_type_name",
+                    site.at(0),
+                    Expr.text(rules.length().name()),
+                    new Expr.Constant(rules.foldsAllLetters(), SqlType.BOOL));
         });
+        table.scalar("#printed_type_name(text, text, bool) text")
+                .java((String name, String length, Boolean folds) ->
+                        printedTypeName(name, new NameRules(NameLength.valueOf(length), folds)));
         table.scalar("#read_regtype(text)").by(site -> {
             Expr given = site.call("#given_id", site.at(0));
             return given.constant() != null ? given : site.inline("""

@@ -170,8 +170,8 @@ public final class PlanWriter {
                 Rounds.recursionOf(select)
                         .filter(_ -> !outerValues.isWithinCorrelated() && commonTables.canRunInRounds(select))
                         .flatMap(recursion -> stopping(select, recursion))
-                        .orElseGet(() ->
-                                select(Partitions.keptApart(commonTables.isInCopy() ? Ties.broken(select) : Arms.inTurn(select))));
+                        .orElseGet(() -> select(Partitions.keptApart(
+                                commonTables.isInCopy() ? Ties.broken(select) : Arms.inTurn(select))));
             case Plan.Grouping grouping ->
                 commonTables.deeper(
                         grouping,

@@ -32,7 +32,11 @@ final class Ties {
     private Ties(Plan from, List<SortKey> arms, List<Expr> values) {
         Set<Slot> read = Plan.slotsReadBy(values);
         List<Slot> shown = from.slots().stream().filter(read::contains).toList();
-        sequence = Sequence.by(shown.isEmpty() ? List.of() : Sequence.by(keys(Stream.concat(primaryKeys(from), shown.stream()))).after(arms));
+        sequence = Sequence.by(
+                shown.isEmpty()
+                        ? List.of()
+                        : Sequence.by(keys(Stream.concat(primaryKeys(from), shown.stream())))
+                                .after(arms));
     }
 
     /** They come first, since PostgreSQL often meets the rows in their order. */
@@ -89,20 +93,18 @@ final class Ties {
             order = ties.sequence.after(
                     Sequence.by(keys(windows)).after(Sequence.by(cut.usual()).after(order)));
         }
-        return select.reading(arms.rows()).projecting(outputs)
+        return select.reading(arms.rows())
+                .projecting(outputs)
                 .arranged(new Plan.Arrangement(cut.distinctOn(), order, cut.limit(), cut.offset()));
     }
 
     /** All its aggregates take the rows in one order, so that the lists which they collect still match. */
     static Plan.Grouping broken(Plan.Grouping grouping) {
         Arms arms = Arms.of(grouping.from());
-        var ties = new Ties(grouping.from(), arms.order(), values(grouping.aggregates()).toList());
+        var ties = new Ties(
+                grouping.from(), arms.order(), values(grouping.aggregates()).toList());
         return new Plan.Grouping(
-                arms.rows(),
-                grouping.where(),
-                grouping.keys(),
-                grouping.sets(),
-                ties.broken(grouping.aggregates()));
+                arms.rows(), grouping.where(), grouping.keys(), grouping.sets(), ties.broken(grouping.aggregates()));
     }
 
     private List<Projection> broken(List<Projection> projections) {
@@ -142,7 +144,8 @@ final class Ties {
         List<SortKey> keys = FloatAggregates.sumsPieces(call)
                 ? List.of(SortKey.ascending(call.arguments().getFirst()))
                 : sequence.after(order);
-        return new Aggregate(call.function(), call.type(), call.arguments(), call.clauses().ordered(keys));
+        return new Aggregate(
+                call.function(), call.type(), call.arguments(), call.clauses().ordered(keys));
     }
 
     private static boolean dependsOnOrder(Aggregate call) {

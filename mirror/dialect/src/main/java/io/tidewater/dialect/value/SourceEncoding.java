@@ -134,17 +134,20 @@ public final class SourceEncoding {
         return ValueText.bytea(bytes(text));
     }
 
-    /** The same input for a name, unless the source would cut it elsewhere. */
-    public String nameInput(String text) {
-        if (!isUtf8() && !isAscii(text) && Math.max(Utf8.encodedLength(text), mostBytes(text)) > NAME_BYTES) {
+    /** The name that the source makes of a text, in any encoding but UTF-8. */
+    public String nameOf(String text) {
+        NameLength length = nameRules("C").length();
+        if (length == NameLength.ONE_BYTE || isAscii(text)) {
+            return length.cut(text);
+        } else if (mostBytes(text) > NAME_BYTES) {
             throw refusal("cutting this text to the length of a name");
         }
         return text;
     }
 
     private int mostBytes(String text) {
-        return isRaw() || !charset.equals(US_ASCII)
-                ? 0
+        return isRaw()
+                ? Utf8.encodedLength(text)
                 : text.codePoints().map(c -> c > Ascii.MAX ? 4 : 1).sum();
     }
 

@@ -76,7 +76,10 @@ public final class CatalogRows {
                 .filter(view -> namespace.views().isGranted(view, grants))
                 .toList();
         keyNames = Suppliers.memoize(() -> new KeyNames(
-                tables, views, SourceIdentifiers.rulesOf(namespace.server()).length()));
+                tables,
+                views,
+                table -> ForeignKeyRows.keysOf(namespace, table),
+                SourceIdentifiers.rulesOf(namespace.server()).length()));
     }
 
     /** The same as {@link #fill}, without what no dump could restore and yet others should see. */

@@ -43,9 +43,7 @@ final class ForeignKeyRows {
         this.path = path;
         Set<Integer> ids = new HashSet<>(tables.stream().map(TableSchema::id).toList());
         for (TableSchema from : tables) {
-            List<ForeignKey> keys = SourceView.oidOf(from)
-                    .map(oid -> ForeignKey.of(namespace.database(), oid))
-                    .orElse(List.of());
+            List<ForeignKey> keys = keysOf(namespace, from);
             for (int i = 0; i < Math.min(keys.size(), OIDS_PER_TABLE); i++) {
                 ForeignKey key = keys.get(i);
                 long oid = FIRST_OID + (long) from.id() * OIDS_PER_TABLE + i;
@@ -58,6 +56,12 @@ final class ForeignKeyRows {
                         .ifPresent(to -> links.add(new Link(oid, from, key, to)));
             }
         }
+    }
+
+    static List<ForeignKey> keysOf(RelationNamespace namespace, TableSchema table) {
+        return SourceView.oidOf(table)
+                .map(oid -> ForeignKey.of(namespace.database(), oid))
+                .orElse(List.of());
     }
 
     /** PostgreSQL enforces them by triggers, and psql looks for them only on a table that has some. */

@@ -580,9 +580,10 @@ CREATE FUNCTION pg_collation_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 
 CREATE FUNCTION pg_function_is_visible(oid) RETURNS bool RETURN $1 IS NOT NULL;
 
+-- These take the first of an array, since max() must compare texts, which some encodings refuse.
 CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text RETURN (
   SELECT
-    "#as_printed" (max(constraint_definition))
+    "#as_printed" ((array_agg(constraint_definition)) [1])
   FROM
     (
       SELECT
@@ -608,17 +609,20 @@ CREATE FUNCTION pg_get_indexdef(oid) RETURNS text RETURN pg_get_indexdef($1, 0, 
 CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURNS text RETURN (
   SELECT
     "#as_printed" (
-      max(
-        CASE
-          WHEN $2 = 0 THEN index_definition
-          WHEN ordinal = $2 THEN quoted_column
-        END
-      )
+      (
+        array_agg(
+          CASE
+            WHEN $2 = 0 THEN index_definition
+            ELSE quoted_column
+          END
+        )
+      ) [1]
     )
   FROM
     pg_catalog.tidewater_key_columns
   WHERE
     index_oid = $1
+    AND $2 IN (0, ordinal)
 );
 
 CREATE FUNCTION pg_get_expr(text, oid) RETURNS text RETURN "#as_printed" ($1);
@@ -652,7 +656,7 @@ CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (
 CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN 0;
 
 -- The catalog lists only what the user may read.
-CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN upper($2) LIKE '%SELECT%'
+CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN upper($2 COLLATE "C") LIKE '%SELECT%'
 AND $1::oid IN (
   SELECT
     oid
@@ -677,13 +681,13 @@ CREATE FUNCTION "#own_user" (text) RETURNS bool RETURN CASE
   ELSE "#fail" ('0A000', 'asking for the privileges of another user is not supported') = ''
 END;
 
-CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2) = 'USAGE';
+CREATE FUNCTION has_schema_privilege(text, text) RETURNS bool RETURN upper($2 COLLATE "C") = 'USAGE';
 
-CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2) = 'CONNECT';
+CREATE FUNCTION has_database_privilege(text, text) RETURNS bool RETURN upper($2 COLLATE "C") = 'CONNECT';
 
 CREATE FUNCTION col_description(oid, int4) RETURNS text RETURN (
   SELECT
-    max(description)
+    (array_agg(description)) [1]
   FROM
     pg_catalog.pg_description
   WHERE
@@ -699,7 +703,7 @@ END;
 
 CREATE FUNCTION pg_get_viewdef(regclass) RETURNS text RETURN (
   SELECT
-    "#as_printed" (max(query))
+    "#as_printed" ((array_agg(query)) [1])
   FROM
     pg_catalog.tidewater_view_queries
   WHERE

@@ -1,0 +1,13 @@
+# `pg_dump` failed on some names beyond ASCII
+
+**Found by** a tester (a model) who read the fixes of [long](long-names-outside-utf8.md) and [unquoted](unquoted-names-not-folded.md) names.
+
+**How it showed.** With an enum `état` or a domain `übel`, `pg_dump` got `0A000` and wrote nothing. In `LATIN5` so it did with an `İ` in a key's definition.
+
+**Cause.** It asks `typname[0] = '_'`, and a `"char"` beyond ASCII is refused. And `pg_get_indexdef` and its kin picked their one text with `max`, which needs an order that such a character lacks.
+
+**Fix.** A column's first byte is compared with an ASCII character by `starts_with`. The catalog's functions pick their text without comparing, and read the name of a privilege under the collation `C`.
+
+**Tests.** `GrantsIT.aDumpRestoresTheGrantedTablesAndNothingElse`, and the case `encoding-win1252.sql`.
+
+**Cost.** None.
