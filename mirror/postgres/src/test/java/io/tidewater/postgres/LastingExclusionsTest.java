@@ -9,6 +9,8 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
+import io.tidewater.base.UserError;
+import io.tidewater.postgres.database.ChoiceHistory;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Installation;
@@ -185,6 +187,14 @@ class LastingExclusionsTest extends OnEachVersion {
             String stored = hasRecord ? catalog : catalog.replace('"' + Exclusions.RECORD + '.', "\"other.");
             Exclusions.recall(link, rig.config(), Json.parse(stored.getBytes(UTF_8), Catalog.Stored.class), false);
             assertThat(Exclusions.withheld(link)).singleElement().asString().contains(": public.users.legacy.");
+
+            // Without a record, there may have been a file from before the exclusion.
+            rig.set("source.exclude_columns", "");
+            assertThat(
+                            catchThrowable(() -> ChoiceHistory.inDatabase(link).refuseOldFile(rig.config()))
+                                    instanceof UserError)
+                    .as("a file without the exclusion is refused")
+                    .isEqualTo(!hasRecord);
         }
     }
 

@@ -83,6 +83,9 @@ public final class Exclusions {
                 memory.putPOJO(Long.toString(table.source().oid()), noteOf(table, patterns));
             }
         }
+        if (!record.containsKey("choices") && !catalog.equals(Catalog.Stored.EMPTY)) {
+            memory.putArray("choices").addObject(); // Nor did it keep those, so any narrowing may have come later.
+        }
         if (record.containsKey("excluded_columns") || catalog.tables().isEmpty()) {
             // Installing again has taken the patterns on trust, and a new store has no record that vouches for them.
             InstalledSettings.requireMatches(
