@@ -6,6 +6,6 @@ sealed interface Client {
 
     record Moving(String name, Connection connection) implements Client {}
 
-    /** It asked to stay at the version that was the newest when it opened the catalog. */
+    /** It stays at the version that was the newest when it opened the catalog. */
     record Fixed(String name, long version) implements Client {}
 }

@@ -86,7 +86,8 @@ final class RestApi {
     private Map<String, ?> answer(HttpExchange exchange, Reader reader) {
         String path = exchange.getRequestURI().getRawPath();
         if (path.equals("/v1/config")) {
-            boolean pinned = hasParameter(exchange, "warehouse=pinned(&|$)");
+            // Another engine may scan one table before it loads the next, and a move between the two would go unseen.
+            boolean pinned = hasParameter(exchange, "warehouse=pinned(&|$)") || !(isEngine(exchange) || isPython(exchange));
             return Map.of(
                     "defaults",
                     Map.of(),
@@ -167,6 +168,10 @@ final class RestApi {
         return CatalogServer.header(exchange, "X-Client-Version").startsWith("Apache Iceberg");
     }
 
+    private static boolean isPython(HttpExchange exchange) {
+        return CatalogServer.header(exchange, "User-Agent").startsWith("PyIceberg");
+    }
+
     private Map<String, ?> load(
             HttpExchange exchange, Reader reader, Client client, MirrorState state, String namespace, String name) {
         Relation relation = Relation.named(state, namespace, name)
@@ -190,8 +195,7 @@ final class RestApi {
         }
         var pinned = new Pinned(
                 state.version().value(),
-                relation,
-                CatalogServer.header(exchange, "User-Agent").startsWith("PyIceberg"));
+                relation, isPython(exchange));
         IcebergTable table = versions.table(pinned);
         return Map.of(
                 "metadata-location",

@@ -17,6 +17,7 @@ import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -48,6 +49,26 @@ class ServedTablesTest {
             catalog.commit(later.toMillis(), List.of());
 
             assertThat(catalog.download(table).body()).asString(UTF_8).contains("VersionExpired");
+        }
+    }
+
+    @Test
+    void onlyClientsThatAreKnownToLoadAllTablesBeforeTheyScanMove() throws Exception {
+        try (TestCatalog catalog = serving(file())) {
+            List<String> clients = List.of(
+                    catalog.open("User-Agent", "duckdb/v1.4.0"),
+                    catalog.open("User-Agent", "PyIceberg/0.11.0"),
+                    catalog.open("X-Client-Version", "Apache Iceberg 1.12.0"));
+            for (String client : clients) {
+                assertThat(catalog.download(catalog.load(client, "t")).statusCode()).isEqualTo(200);
+            }
+            catalog.applySecondPosition(List.of());
+
+            List<String> positions = new ArrayList<>();
+            for (String client : clients) {
+                positions.add(catalog.load(client, "t").metadata().at("/snapshots/0/summary/tidewater.position").asText());
+            }
+            assertThat(positions).containsExactly("1", "2", "2");
         }
     }
 

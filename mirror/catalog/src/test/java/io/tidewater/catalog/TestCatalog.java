@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -55,6 +56,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 /** A catalog on a real port, over one table in a store in memory. */
 final class TestCatalog implements AutoCloseable {
     private static final Epoch EPOCH = new Epoch(1);
+    private static final Position SECOND = new Position(2);
 
     final FaultyStore store = new FaultyStore(new MemoryStore());
     final NodeContext context;
@@ -131,14 +133,14 @@ final class TestCatalog implements AutoCloseable {
 
     /** As a foundation leaves it when neither a checkpoint nor capture's catalog was restored. */
     void forgetTables() {
-        var two = new Position(2);
+        applySecondPosition(state.tables().keySet().stream()
+                .<SchemaChange>map(id -> new SchemaChange.Drop(SECOND, id))
+                .toList());
+    }
+
+    void applySecondPosition(List<SchemaChange> changes) {
         var span = new Span(
-                new LogSlot(2),
-                new Progress(new LogSlot(2), EPOCH, new Watermark(two, 0, 0), 0),
-                state.tables().keySet().stream()
-                        .<SchemaChange>map(id -> new SchemaChange.Drop(two, id))
-                        .toList(),
-                List.of());
+                new LogSlot(2), new Progress(new LogSlot(2), EPOCH, new Watermark(SECOND, 0, 0), 0), changes, List.of());
         commit(0, List.of(new Change.Compacted(span)));
         commit(0, List.of(new Change.Applied(2)));
     }
@@ -150,7 +152,15 @@ final class TestCatalog implements AutoCloseable {
     }
 
     Loaded load(String name) throws IOException, InterruptedException {
-        String prefix = json("/v1/config").at("/overrides/prefix").asText();
+        return load(open(), name);
+    }
+
+    /** The prefix for a client with these names and values of headers. */
+    String open(String... headers) throws IOException, InterruptedException {
+        return json("/v1/config", headers).at("/overrides/prefix").asText();
+    }
+
+    Loaded load(String prefix, String name) throws IOException, InterruptedException {
         JsonNode table = json("/v1/%s/namespaces/public/tables/%s".formatted(prefix, name));
         return new Loaded(
                 table.get("metadata"),
@@ -176,17 +186,17 @@ final class TestCatalog implements AutoCloseable {
         return socket;
     }
 
-    private JsonNode json(String path) throws IOException, InterruptedException {
-        HttpResponse<byte[]> reply = get(path, "Bearer " + context.config().secret(Secret.CATALOG_TOKEN));
+    private JsonNode json(String path, String... headers) throws IOException, InterruptedException {
+        HttpResponse<byte[]> reply = get(path, "Bearer " + context.config().secret(Secret.CATALOG_TOKEN), headers);
         assertThat(reply.statusCode()).as(new String(reply.body(), UTF_8)).isEqualTo(200);
         return Json.MAPPER.readTree(reply.body());
     }
 
-    private HttpResponse<byte[]> get(String path, String authorization) throws IOException, InterruptedException {
+    private HttpResponse<byte[]> get(String path, String authorization, String... headers) throws IOException, InterruptedException {
         URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
         return client.send(
                 HttpRequest.newBuilder(uri)
-                        .header("Authorization", authorization)
+                        .headers(ObjectArrays.concat(headers, new String[] {"Authorization", authorization}, String.class))
                         .build(),
                 HttpResponse.BodyHandlers.ofByteArray());
     }
