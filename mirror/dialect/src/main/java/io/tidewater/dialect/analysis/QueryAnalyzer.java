@@ -115,8 +115,18 @@ final class QueryAnalyzer {
                 .map(value -> Slot.holding(value.type().plain(), List.of(value)))
                 .toList();
         Plan.Select start = fill(first, slots);
-        var definition = Definition.of(table, input(start, first).named(table.name(), table.columns()));
-        Rows next = analyze(union.right(), scope.with(table.name(), definition::refer));
+        Input rows = input(start, first).named(table.name(), table.columns());
+        // A number would keep a UNION from seeing that a row has come before.
+        Optional<RoundNumbers> rounds = union.all() && start.isCorrelated()
+                ? Optional.of(new RoundNumbers(start))
+                : Optional.empty();
+        var definition = Definition.of(table, rounds.map(it -> it.first(rows)).orElse(rows));
+        Rows next = analyze(
+                union.right(),
+                scope.with(table.name(), () -> {
+                    Input previous = definition.refer();
+                    return rounds.map(it -> it.previous(previous)).orElse(previous);
+                }));
         if (definition.table.references() == 0) {
             return Optional.empty();
         } else if (definition.table.references() > 1) {
@@ -148,7 +158,9 @@ final class QueryAnalyzer {
         if (!union.all()) {
             requireOwnKeys(slots);
         }
-        definition.table.recur(new Plan.Combination(SetOperator.UNION, union.all(), start, fill(next, slots)));
+        Plan.Select later = fill(next, slots);
+        definition.table.recur(rounds.map(it -> it.union(analysis.functions, later))
+                .orElseGet(() -> new Plan.Combination(SetOperator.UNION, union.all(), start, later)));
         return Optional.of(definition);
     }
 

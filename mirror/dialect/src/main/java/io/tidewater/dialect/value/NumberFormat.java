@@ -72,6 +72,9 @@ public final class NumberFormat {
         if (shape.group("point") != null && fractionPattern.isEmpty()) {
             throw PgException.unsupported("a number pattern that ends in its point");
         }
+        if (trailing.equals("S") && (body + tail).endsWith(",")) {
+            throw PgException.unsupported("a number pattern with its sign after a separator");
+        }
         return (shape.group("before") + padding + sign + body + tail + closing + shape.group("after"))
                 .replace("\"", "");
     }
@@ -81,10 +84,12 @@ public final class NumberFormat {
         Matcher shape = shape(pattern);
         String whole = Ascii.toUpperCase(shape.group("whole")).replace('G', ',').replace('0', '9');
         Matcher number = PLAIN_NUMBER.matcher(text);
+        // In fill mode each separator of the text uses up one of the pattern's digits.
+        int lost = shape.group("fill") == null ? 0 : CharMatcher.is(',').countIn(text);
         boolean fits = number.matches()
                 && shape.group("before").isEmpty()
                 && shape.group("trailingSign") == null
-                && Objects.requireNonNullElse(number.group(2), "").length()
+                && Objects.requireNonNullElse(number.group(2), "").length() + lost
                         <= fraction(shape).length()
                 && (whole.replace(",", "").endsWith(number.group(1).replaceAll("\\d", "9"))
                         || whole.equals(number.group(1).replaceAll("\\d", "9")));

@@ -251,6 +251,9 @@ SELECT ARRAY[value], ROW(value, 1) FROM readings WHERE sensor = 'broken' ORDER B
 SELECT t ~* 'i', t ~* 'σ', t ~* '[h-k]', t ~* '[^a-z]', t ~* '[[:upper:]]', t ~* '(.)\1', t ~ '[a\-z]', t ~ '[]-a]', t ~ '[\w-]', t ~ '[--/]', t ~* '[\É]' FROM unnest(ARRAY['ı', 'İ', 'ς', 'Σ', 'K', 'aA', '-', '^', 'é']) t
 SELECT to_char(v, p) FROM unnest(ARRAY[-12.5, 0.25, 0, 123456, -0.001, -123456]) v, unnest(ARRAY['999.99MI', 'FM999.99MI', '999.99PR', 'FM999.99pr', '999.9S', 'FM0999S', '999MI', '9,999PR" x"', '"No. "990', '%9']) p
 SELECT to_number(t, '9,999.99'), to_number(t, 'FM0G000D000') FROM unnest(ARRAY['1,200.50', '-1,200.5', '12', '-12.25', '1234', '007', '0.5', '123.45']) t
+SELECT to_number('1,234.56', 'FM9,999.99')
+SELECT to_number('1,000,000', 'FM9G999G999')
+SELECT to_char(0, 'FM0,S')
 SELECT to_number('12.5', '99.9'), to_number('-123', 'S999'), to_number('42', '99%'), to_number('1234567', '9,999,999'), to_number('-1', '9')
 SELECT to_char(-spent, 'DD HH24:MI:SS FMMI'), to_char(spent - interval '14 days 3 s', 'FMDD HH24 SS') FROM tickets
 SELECT to_timestamp('2024-03-10 02:30-00:30', 'YYYY-MM-DD HH24:MITZH:TZM'), to_timestamp('2024-03-10 -0330', 'YYYY-MM-DD TZHTZM'), to_date('2024-03-10 +14', 'YYYY-MM-DD TZH')

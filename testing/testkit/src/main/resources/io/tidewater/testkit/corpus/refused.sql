@@ -3,6 +3,9 @@ SELECT name FROM customers ORDER BY name COLLATE "en-x-icu", id
 SELECT id % 14, sum(free), avg(free), stddev(free), variance(wide), stddev(i8) FROM edges GROUP BY 1
 SELECT '{{1,2},{3,4}}'::int[], '[0:1]={1,2}'::int[]
 SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)')
+SELECT to_number('1,234.56', 'FM9,999.99')
+SELECT to_number('1,000,000', 'FM9G999G999')
+SELECT to_char(0, 'FM0,S')
 SELECT to_char(5, '999 (99)'), to_char(5, 'RN')
 SELECT ' 1 '::json#>'{}'
 SELECT id, count(*) OVER (ORDER BY i4 RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING), count(*) OVER (ORDER BY ts RANGE '1 month' PRECEDING) FROM edges
