@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -230,23 +233,81 @@ class RareFormsIT {
         change("INSERT INTO orders VALUES (1), (2)");
         change("DELETE FROM orders WHERE id = 1; INSERT INTO orders VALUES (3)");
         change("ALTER TABLE orders ADD fee int DEFAULT 9");
-        String read = """
+
+        assertThat(withIcebergFeed("orders", """
+                for test in "fee IS NULL", "fee = 9":
+                    print(sorted((row["id"], row["_op"]) for row in feed.scan(test).to_arrow().to_pylist() if row["id"]))"""))
+                .isEqualTo("[(1, 'delete')]\n[(1, 'insert'), (2, 'insert'), (3, 'insert')]\n");
+    }
+
+    @Test
+    void oldEntriesOfTheFeedKeepTheirValuesInAWiderType() throws SQLException {
+        // Each has its type, a value, and the types that it then takes.
+        List<List<String>> columns = List.of(
+                List.of("numeric(10,2)", "-12.34", "numeric(12,4)", "numeric"),
+                List.of("numeric(10,2)", "-12.34", "numeric(30,4)", "numeric(32,4)"),
+                List.of("numeric(30,2)", "-0.01", "numeric(50,3)", "numeric(60,5)"),
+                List.of("int", "7", "bigint", "numeric(20,0)"),
+                List.of("smallint", "9", "numeric(7,2)", "text"),
+                List.of("char(2)", "é", "char(3)", "char(5)"),
+                List.of("varchar(2)", "a", "char(4)", "text"),
+                List.of("varchar(3)[]", "{a}", "varchar(9)[]", "text[]"),
+                List.of("int[]", "{1,NULL}", "bigint[]", "numeric[]"),
+                List.of("time(0)", "10:00", "time(3)", "time"),
+                List.of("interval(0)", "1 day", "interval(3)", "interval"),
+                List.of("date", "1969-07-20", "timestamp(0)", "timestamp"),
+                List.of("date", "-infinity", "timestamp", "timestamp"));
+        IntFunction<String> each = step -> IntStream.range(0, columns.size())
+                .mapToObj(i -> List.of("c%d %s", "'%2$s'", "ALTER c%d TYPE %s", "ALTER c%d TYPE %s")
+                        .get(step)
+                        .formatted(i, columns.get(i).get(step)))
+                .collect(Collectors.joining(", "));
+        change("CREATE TABLE widened (id int PRIMARY KEY, %s); INSERT INTO widened VALUES (1, %s)"
+                .formatted(each.apply(0), each.apply(1)));
+        change("ALTER TABLE widened ADD fee int DEFAULT 9; INSERT INTO widened (id, fee) VALUES (2, NULL)");
+        for (int step = 2; step <= 3; step++) {
+            change(
+                    "INSERT INTO widened VALUES (%d, %s, 10); ALTER TABLE widened %s, ALTER fee TYPE numeric(2%1$d, %1$d)"
+                            .formatted(step + 1, each.apply(1), each.apply(step)));
+            awaitReadable("widened");
+            String values = IntStream.range(0, columns.size())
+                    .mapToObj(i -> ", c" + i)
+                    .collect(Collectors.joining("", "format('%s', ROW(id, fee", "))"));
+            for (String test : List.of(
+                    "true",
+                    "c0 = -12.34",
+                    "c1 < 0",
+                    "c3 = 7",
+                    "c5 = 'é'",
+                    "c11 < '1970-01-01'",
+                    "c6 IS NULL",
+                    "fee = 9")) {
+                assertThat(rows(
+                                live,
+                                "SELECT %s FROM \"widened$changes\" WHERE _op = 'insert' AND %s ORDER BY id"
+                                        .formatted(values, test)))
+                        .as(test)
+                        .isEqualTo(rows(source, "SELECT %s FROM widened WHERE %s ORDER BY id".formatted(values, test)));
+            }
+        }
+
+        cluster.awaitPostgres();
+        assertThat(withIcebergFeed("widened", """
+                for row in sorted(feed.scan("c4 = '9.00'", ("id", "_op", "c0", "c1", "fee")).to_arrow().to_pylist(), key=lambda row: row["id"]):
+                    if row["_op"] == "insert": print(row["id"], row["c0"], row["c1"], row["fee"])"""))
+                .isEqualTo("1 -12.3400 -12.3400 9.0000\n3 -12.3400 -12.3400 10.0000\n4 -12.3400 -12.3400 10.0000\n");
+    }
+
+    private static String withIcebergFeed(String table, String script) {
+        return cluster.client(TestCluster.ROOT.resolve(".tools/lake/bin/python").toString(), "-c", """
                 import os
                 from pyiceberg.catalog.rest import RestCatalog
                 catalog = RestCatalog("m", uri=os.environ["TIDEWATER_CATALOG_URI"], token=os.environ["TIDEWATER_CATALOG_TOKEN"])
-                feed = catalog.load_table(("public", "orders$changes"))
-                for test in "fee IS NULL", "fee = 9":
-                    print(sorted((row["id"], row["_op"]) for row in feed.scan(test).to_arrow().to_pylist() if row["id"]))""";
-
-        assertThat(cluster.client(
-                                TestCluster.ROOT
-                                        .resolve(".tools/lake/bin/python")
-                                        .toString(),
-                                "-c",
-                                read)
-                        .succeeded()
-                        .out())
-                .isEqualTo("[(1, 'delete')]\n[(1, 'insert'), (2, 'insert'), (3, 'insert')]\n");
+                feed = catalog.load_table(("public", "%s$changes"))
+                %s""".formatted(
+                                table, script))
+                .succeeded()
+                .out();
     }
 
     @Test

@@ -87,7 +87,8 @@ final class RestApi {
         String path = exchange.getRequestURI().getRawPath();
         if (path.equals("/v1/config")) {
             // Another engine may scan one table before it loads the next, and a move between the two would go unseen.
-            boolean pinned = hasParameter(exchange, "warehouse=pinned(&|$)") || !(isEngine(exchange) || isPython(exchange));
+            boolean pinned =
+                    hasParameter(exchange, "warehouse=pinned(&|$)") || !(isEngine(exchange) || isPython(exchange));
             return Map.of(
                     "defaults",
                     Map.of(),
@@ -193,9 +194,7 @@ final class RestApi {
                 || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
             throw beingCopied(name);
         }
-        var pinned = new Pinned(
-                state.version().value(),
-                relation, isPython(exchange));
+        var pinned = new Pinned(state.version().value(), relation, isPython(exchange));
         IcebergTable table = versions.table(pinned);
         return Map.of(
                 "metadata-location",

@@ -145,13 +145,15 @@ final class TableDerivation {
 
     /**
      * A file is served as stored unless it lacks a value that Iceberg's schema cannot supply: the position of a large
-     * transaction's chunk, a default such as NaN, or a delete's null in place of a default. Then it is written again with every column, rows in place.
-     * Dropped columns are blanked, and so are bounds of UUIDs.
+     * transaction's chunk, a default such as NaN, a delete's null in place of a default, or a value of a former type.
+     * Then it is written again with every column, rows in place. Dropped columns are blanked, and so are bounds of UUIDs.
      */
     private Part part(DataFile file, List<Column> resolved, Mask hidden) {
         boolean complete = IntStream.range(0, columns.size())
                 .allMatch(i -> file.has(columns.get(i))
-                        || isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault()));
+                        || (isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault())
+                                // A refill has hidden all rows of a table's file with a former column.
+                                && !(feed && file.former(columns.get(i)).isPresent())));
         boolean deletesLackDefaults =
                 feed && mayHoldDeletes(file) && columns.stream().anyMatch(column -> showsDefault(file, column));
         if (complete && !deletesLackDefaults) {

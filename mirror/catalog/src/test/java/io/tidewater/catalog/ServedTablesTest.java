@@ -60,13 +60,17 @@ class ServedTablesTest {
                     catalog.open("User-Agent", "PyIceberg/0.11.0"),
                     catalog.open("X-Client-Version", "Apache Iceberg 1.12.0"));
             for (String client : clients) {
-                assertThat(catalog.download(catalog.load(client, "t")).statusCode()).isEqualTo(200);
+                assertThat(catalog.download(catalog.load(client, "t")).statusCode())
+                        .isEqualTo(200);
             }
             catalog.applySecondPosition(List.of());
 
             List<String> positions = new ArrayList<>();
             for (String client : clients) {
-                positions.add(catalog.load(client, "t").metadata().at("/snapshots/0/summary/tidewater.position").asText());
+                positions.add(catalog.load(client, "t")
+                        .metadata()
+                        .at("/snapshots/0/summary/tidewater.position")
+                        .asText());
             }
             assertThat(positions).containsExactly("1", "2", "2");
         }

@@ -140,7 +140,10 @@ final class TestCatalog implements AutoCloseable {
 
     void applySecondPosition(List<SchemaChange> changes) {
         var span = new Span(
-                new LogSlot(2), new Progress(new LogSlot(2), EPOCH, new Watermark(SECOND, 0, 0), 0), changes, List.of());
+                new LogSlot(2),
+                new Progress(new LogSlot(2), EPOCH, new Watermark(SECOND, 0, 0), 0),
+                changes,
+                List.of());
         commit(0, List.of(new Change.Compacted(span)));
         commit(0, List.of(new Change.Applied(2)));
     }
@@ -192,11 +195,13 @@ final class TestCatalog implements AutoCloseable {
         return Json.MAPPER.readTree(reply.body());
     }
 
-    private HttpResponse<byte[]> get(String path, String authorization, String... headers) throws IOException, InterruptedException {
+    private HttpResponse<byte[]> get(String path, String authorization, String... headers)
+            throws IOException, InterruptedException {
         URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
         return client.send(
                 HttpRequest.newBuilder(uri)
-                        .headers(ObjectArrays.concat(headers, new String[] {"Authorization", authorization}, String.class))
+                        .headers(ObjectArrays.concat(
+                                headers, new String[] {"Authorization", authorization}, String.class))
                         .build(),
                 HttpResponse.BodyHandlers.ofByteArray());
     }

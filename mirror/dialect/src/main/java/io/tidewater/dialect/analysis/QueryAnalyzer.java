@@ -117,16 +117,13 @@ final class QueryAnalyzer {
         Plan.Select start = fill(first, slots);
         Input rows = input(start, first).named(table.name(), table.columns());
         // A number would keep a UNION from seeing that a row has come before.
-        Optional<RoundNumbers> rounds = union.all() && start.isCorrelated()
-                ? Optional.of(new RoundNumbers(start))
-                : Optional.empty();
+        Optional<RoundNumbers> rounds =
+                union.all() && start.isCorrelated() ? Optional.of(new RoundNumbers(start)) : Optional.empty();
         var definition = Definition.of(table, rounds.map(it -> it.first(rows)).orElse(rows));
-        Rows next = analyze(
-                union.right(),
-                scope.with(table.name(), () -> {
-                    Input previous = definition.refer();
-                    return rounds.map(it -> it.previous(previous)).orElse(previous);
-                }));
+        Rows next = analyze(union.right(), scope.with(table.name(), () -> {
+            Input previous = definition.refer();
+            return rounds.map(it -> it.previous(previous)).orElse(previous);
+        }));
         if (definition.table.references() == 0) {
             return Optional.empty();
         } else if (definition.table.references() > 1) {

@@ -8,6 +8,7 @@ import io.tidewater.table.filter.Gap;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.Refill;
@@ -265,24 +266,30 @@ public record MirroredTable(
                 type,
                 fresh.nullable(),
                 old.initialDefault().map(value -> Values.widen(value, type)),
-                FormerLabels.listedIn(fresh.attributes(), old, renames));
+                FormerColumn.keptIn(FormerLabels.listedIn(fresh.attributes(), old, renames), old));
         return Optional.of(
                 Refill.since(old).map(since -> Refill.marked(kept, since)).orElse(kept));
     }
 
-    /** Stored values cannot be read under the new type, so the column starts over under another id. */
+    /** Stored values cannot be read as they are under the new type, so the column goes on under another id. */
     private Optional<Column> retyped(SourceColumn now) {
-        Column fresh = column(now, textColumns);
         return source.column(now.number())
                 .filter(_ -> canRefill(Set.of(now.number())))
-                .map(before -> new Column(
-                        columnOf(before).id() + Column.ID_STEP,
-                        now.name(),
-                        fresh.type(),
-                        true,
-                        Optional.empty(),
-                        fresh.attributes()))
-                .map(column -> Refill.marked(column, schema.version() + 1));
+                .map(before -> Refill.marked(successor(before, now), schema.version() + 1));
+    }
+
+    private Column successor(SourceColumn before, SourceColumn now) {
+        Column old = columnOf(before);
+        Column fresh = column(now, textColumns);
+        Optional<FormerColumn> former = Widenings.between(before, old.type(), now, fresh.type())
+                .map(conversion -> new FormerColumn(old, conversion, fresh.type()));
+        return new Column(
+                old.id() + Column.ID_STEP,
+                now.name(),
+                fresh.type(),
+                true,
+                former.flatMap(it -> old.initialDefault().map(it::convert)),
+                former.map(it -> it.listedIn(fresh.attributes())).orElse(fresh.attributes()));
     }
 
     private static Optional<Column> added(SourceColumn source, Column column, @Nullable String defaultText) {

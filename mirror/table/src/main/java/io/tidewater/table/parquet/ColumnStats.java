@@ -4,6 +4,7 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.schema.Values;
@@ -40,6 +41,17 @@ public record ColumnStats(
             return new ColumnStats(columnId, nullCount, nanCount, Values.widen(min, type), Values.widen(max, type));
         }
         return this;
+    }
+
+    /** Those of the column that took the former one's place. Text need not sort as its old values did, so it is unbounded. */
+    ColumnStats converted(FormerColumn former, int id) {
+        if (min == null) {
+            return new ColumnStats(id, nullCount, 0, null, null);
+        }
+        ColumnType type = former.successor();
+        return max != null && (type.isLong() || type.kind() == ColumnType.Kind.NUMERIC)
+                ? new ColumnStats(id, nullCount, 0, former.convert(min), former.convert(max))
+                : new ColumnStats(id, nullCount, 0, new Value.OfBytes(new byte[0]), null);
     }
 
     /** The statistics of both sets of rows together. */

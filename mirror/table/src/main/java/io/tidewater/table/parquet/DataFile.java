@@ -4,7 +4,9 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.FormerColumn;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +34,26 @@ public record DataFile(
     }
 
     public boolean has(Column column) {
-        return withColumnId(columns, column.id(), ColumnStats::columnId) != null;
+        return hasId(column.id());
+    }
+
+    private boolean hasId(int columnId) {
+        return withColumnId(columns, columnId, ColumnStats::columnId) != null;
+    }
+
+    /** What the file has in the place of a column that it lacks. */
+    public Optional<FormerColumn> former(Column column) {
+        return FormerColumn.storedIn(this::hasId, column);
     }
 
     /** The statistics of what reading the column gives, also where the file lacks it or has a narrower type. */
     public ColumnStats stats(Column column) {
         ColumnStats stats = withColumnId(columns, column.id(), ColumnStats::columnId);
-        return stats == null ? ColumnStats.ofDefault(column, rows) : stats.widenedTo(column.type());
+        return stats == null
+                ? former(column)
+                        .map(former -> stats(former.column()).converted(former, column.id()))
+                        .orElseGet(() -> ColumnStats.ofDefault(column, rows))
+                : stats.widenedTo(column.type());
     }
 
     /** Searches backward from where the column would be if none had been dropped, since each step may miss the cache. */

@@ -4,16 +4,21 @@ import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.VectorBuilder;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A run of a file's rows, one column of which is the unit of reading. Columns are found by id and returned under the
- * type asked for. One that the file lacks reads as its initial default. The rows of one key may straddle two groups.
+ * type asked for. One that the file lacks reads as its {@link FormerColumn}, or else as its initial default.
+ * The rows of one key may straddle two groups.
  *
  * @param chunks in the order of the file's columns
  */
@@ -38,7 +43,9 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     public ColumnStats stats(Column column) {
         ColumnChunk chunk = chunk(column.id());
         return chunk == null
-                ? ColumnStats.ofDefault(column, rows)
+                ? former(column)
+                        .map(former -> stats(former.column()).converted(former, column.id()))
+                        .orElseGet(() -> ColumnStats.ofDefault(column, rows))
                 : chunk.stats().widenedTo(column.type());
     }
 
@@ -46,14 +53,38 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     public ColumnVector read(ByteSource source, Column column) {
         ColumnChunk chunk = chunk(column.id());
         if (chunk == null) {
-            return ColumnVector.repeat(column.type(), column.initialDefault().orElse(null), rows);
+            return former(column)
+                    .map(former -> converted(read(source, former.column()), former))
+                    .orElseGet(() -> ColumnVector.repeat(
+                            column.type(), column.initialDefault().orElse(null), rows));
         }
         return ChunkDecoder.decode(chunk, source.read(chunk.offset(), chunk.length()), rows, column);
     }
 
+    private Optional<FormerColumn> former(Column column) {
+        return FormerColumn.storedIn(id -> chunk(id) != null, column);
+    }
+
+    private static ColumnVector converted(ColumnVector stored, FormerColumn former) {
+        VectorBuilder vector = VectorBuilder.of(former.successor(), stored.size());
+        for (int row = 0; row < stored.size(); row++) {
+            Value value = stored.value(row);
+            vector.addValue(value == null ? null : former.convert(value));
+        }
+        return vector.build();
+    }
+
+    /** The chunk that a read of the column decodes. */
+    private @Nullable ColumnChunk chunkFor(Column column) {
+        ColumnChunk chunk = chunk(column.id());
+        return chunk != null
+                ? chunk
+                : former(column).map(former -> chunkFor(former.column())).orElse(null);
+    }
+
     /** About the heap that the column's strings take once read. It reads the chunk, and decodes nothing. */
     public long decodedBytes(ByteSource source, Column column) {
-        ColumnChunk chunk = chunk(column.id());
+        ColumnChunk chunk = chunkFor(column);
         return chunk == null || column.type().isLong()
                 ? 0
                 : ChunkDecoder.pageBytes(chunk, source.read(chunk.offset(), chunk.length()), column);
@@ -61,10 +92,7 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
 
     /** Those of the columns that the file has. */
     public List<ColumnChunk> chunks(List<Column> columns) {
-        return columns.stream()
-                .map(column -> chunk(column.id()))
-                .filter(Objects::nonNull)
-                .toList();
+        return columns.stream().map(this::chunkFor).filter(Objects::nonNull).toList();
     }
 
     /** Chunks that lie close together take one read. */

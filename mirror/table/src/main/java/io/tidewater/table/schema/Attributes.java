@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /**
  * What the source says of a column, a table or the database beyond its shape, such as a collation. Attributes decide
- * what a query means or who may ask it, never how rows are stored. Each feature reads its own through a typed view.
+ * what a query means or who may ask it, never how rows are written. Each feature reads its own through a typed view.
  */
 @JsonDeserialize(using = Attributes.FromJson.class)
 public record Attributes(@JsonValue ImmutableSortedMap<String, String> values) {

@@ -1,0 +1,80 @@
+package io.tidewater.table.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.math.LongMath;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A cast that cannot fail and depends on no setting.
+ *
+ * @param size the characters to pad to, or the digits after the point; negative to leave them as they are
+ */
+public record Conversion(Kind kind, int size) {
+    private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+
+    /** Stored by name. */
+    public enum Kind {
+        /** The text stays as it is. */
+        SAME,
+        /** Its trailing spaces go, and it is padded anew. */
+        PADDED,
+        /** An integer or a numeric becomes a numeric that has room for it, or text. */
+        NUMBER,
+        /** A date becomes a timestamp, and one beyond their range becomes infinity. */
+        MIDNIGHT
+    }
+
+    public Value apply(Value value, ColumnType from, ColumnType to) {
+        return switch (kind) {
+            case SAME -> value;
+            case PADDED -> {
+                String text = CharMatcher.is(' ').trimTrailingFrom(text(value));
+                yield bytes(text + " ".repeat(Math.max(0, size - text.codePointCount(0, text.length()))));
+            }
+            case NUMBER -> number(value, from, to);
+            case MIDNIGHT -> {
+                long micros = LongMath.saturatedMultiply(((Value.OfLong) value).number(), TimeUnit.DAYS.toMicros(1));
+                yield new Value.OfLong(Math.max(micros, -Long.MAX_VALUE));
+            }
+        };
+    }
+
+    private Value number(Value value, ColumnType from, ColumnType to) {
+        boolean printed = from.kind() == ColumnType.Kind.OTHER;
+        if (printed && NOT_FINITE.contains(text(value))) {
+            return value;
+        }
+        BigDecimal number = switch (value) {
+            case Value.OfLong(long unscaled) -> BigDecimal.valueOf(unscaled, from.scale());
+            case Value.OfBytes(byte[] bytes) ->
+                printed ? new BigDecimal(text(value)) : new BigDecimal(new BigInteger(bytes), from.scale());
+        };
+        BigDecimal scaled = number.setScale(Math.max(size, number.scale()));
+        if (to.kind() != ColumnType.Kind.NUMERIC) {
+            return bytes(scaled.toPlainString());
+        }
+        return to.isLong() ? new Value.OfLong(scaled.unscaledValue().longValueExact()) : wide(scaled.unscaledValue());
+    }
+
+    private static Value wide(BigInteger unscaled) {
+        byte[] least = unscaled.toByteArray();
+        byte[] wide = new byte[Values.WIDE_BYTES];
+        Arrays.fill(wide, (byte) (unscaled.signum() < 0 ? -1 : 0));
+        System.arraycopy(least, 0, wide, wide.length - least.length, least.length);
+        return new Value.OfBytes(wide);
+    }
+
+    private static String text(Value value) {
+        return new String(((Value.OfBytes) value).bytes(), UTF_8);
+    }
+
+    private static Value bytes(String text) {
+        return new Value.OfBytes(text.getBytes(UTF_8));
+    }
+}
