@@ -7,11 +7,16 @@ import io.tidewater.postgres.database.Database;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.KnownBug;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -211,6 +216,44 @@ class OverlappingDdlTest extends OnEachVersion {
             Snapshot mirror = rig.published();
             assertThat(MirrorRig.isReadable(mirror, table(mirror, "public.t"))).isFalse();
             holder.commit();
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aTableThatIsAlwaysLockedByItsNextReloadBecomesReadable() throws Exception {
+        String reload = "TRUNCATE t; INSERT INTO t VALUES (1), (2)";
+        String waiting = "SELECT mode FROM pg_locks WHERE relation = 't'::regclass AND NOT granted"
+                + " AND database = (SELECT oid FROM pg_database WHERE datname = current_database())";
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0)");
+        rig.start();
+        rig.settled();
+        var job = new AtomicReference<>(begin(reload));
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                rig.sql("SELECT %s.emit(json_build_object('kind', 'rewritten', 'oid', 't'::regclass::bigint))"
+                        .formatted(Database.of(rig.config()).name()));
+                rig.awaitProblem("Copying public.t: waiting");
+                rig.caughtUp();
+                Eventually.until("the table is copied", () -> {
+                    Future<Connection> next = threads.submit(() -> begin(reload));
+                    Eventually.until(
+                            "the next reload alone waits for the lock",
+                            () -> rig.query(waiting).equals(List.of("AccessExclusiveLock")));
+                    try (Connection last = job.get()) {
+                        last.commit();
+                        job.set(next.get());
+                    } catch (SQLException | InterruptedException | ExecutionException e) {
+                        throw new IllegalStateException(e);
+                    }
+                    Snapshot now = rig.published();
+                    return MirrorRig.isReadable(now, table(now, "public.t"));
+                });
+                Snapshot mirror = rig.settled();
+                assertThat(MirrorRig.rows(mirror, table(mirror, "public.t"))).hasSize(2);
+            } finally {
+                job.get().close();
+            }
         }
         rig.assertMirrored();
     }

@@ -68,20 +68,50 @@ final class Surveyor implements AutoCloseable {
     /** Cancelling the result ends the wait for the table's writers. */
     CompletableFuture<Survey> survey(SourceTable table, boolean keepSnapshot) {
         var result = new CompletableFuture<Survey>();
+        afterWriters(table, result, () -> {
+            Survey survey = measure(table, keepSnapshot);
+            if (!result.complete(survey)) {
+                release(survey);
+            }
+        });
+        return result;
+    }
+
+    /** Checks the description as a survey does, but measures nothing, which would take the table's lock. */
+    CompletableFuture<SourceTable> prove(SourceTable table) {
+        var result = new CompletableFuture<SourceTable>();
+        afterWriters(table, result, () -> prove(table, result));
+        return result;
+    }
+
+    private void prove(SourceTable table, CompletableFuture<SourceTable> result) {
+        try {
+            requireDescription(link(), table);
+            result.complete(table);
+        } catch (DatabaseException e) {
+            if (!e.isLockFailure()) {
+                throw e;
+            }
+            // Printing a generated column takes the lock, and only those in its queue get it between two reloads.
+            later(0, result, () -> prove(table, result));
+        }
+    }
+
+    private static void requireDescription(Link link, SourceTable table) {
+        if (!SourceTable.describe(link, table.oid()).equals(Optional.of(table))) {
+            throw new TableChanged();
+        }
+    }
+
+    private void afterWriters(SourceTable table, CompletableFuture<?> result, Runnable then) {
         later(0, result, () -> {
             if (link().test(
                             "SELECT bool_or(NOT @mirror@.is_published(leaf::oid)) FROM unnest(?::bigint[]) leaf",
                             Longs.toArray(table.leaves()))) {
                 throw new TableChanged();
             }
-            await(new Writers(link(), table.leaves()), FIRST_POLL_MILLIS, result, () -> {
-                Survey survey = measure(table, keepSnapshot);
-                if (!result.complete(survey)) {
-                    release(survey);
-                }
-            });
+            await(new Writers(link(), table.leaves()), FIRST_POLL_MILLIS, result, then);
         });
-        return result;
     }
 
     /** The end of the log, once the table's present {@link Writers} have ended. */
@@ -119,9 +149,7 @@ final class Surveyor implements AutoCloseable {
             Optional<Shared> shared =
                     keepSnapshot ? Optional.of(new Shared(SourceSnapshot.export(link), link)) : Optional.empty();
             link.run("SAVEPOINT unlocked");
-            if (!SourceTable.describe(link, table.oid()).equals(Optional.of(table))) {
-                throw new TableChanged();
-            }
+            requireDescription(link, table);
             var survey = new Survey(snapshot, Leaf.of(link, table.leaves()), shared);
             link.run("ROLLBACK TO unlocked");
             kept = keepSnapshot;
