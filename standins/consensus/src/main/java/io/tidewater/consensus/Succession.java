@@ -134,7 +134,9 @@ final class Succession {
 
     /** No follower has this member's whole log, so none can be handed the lead. They must be able to elect one alone. */
     private void stepDown() throws IOException {
-        if (ask(_ -> true, peer -> peer.caughtUp() && peer.hasRoom()).size() >= config.majority()) {
+        // One that lacks more awaits a snapshot, whose transfer an election would cut short.
+        long needed = division.getRaftLog().getStartIndex() - 1;
+        if (ask(_ -> true, peer -> peer.status().log().index() >= needed && peer.hasRoom()).size() >= config.majority()) {
             LOG.warn("This member's entries do not reach its followers, so it steps down");
             transfer(null);
         }

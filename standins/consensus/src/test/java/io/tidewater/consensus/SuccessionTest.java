@@ -14,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated("Ratis's hooks are global")
 @Execution(ExecutionMode.SAME_THREAD)
@@ -42,8 +44,9 @@ class SuccessionTest {
         }
     }
 
-    @Test
-    void aLeaderWhoseEntriesAreLostStepsDown() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderWhoseEntriesAreLostStepsDown(boolean oneHearsNothing) throws IOException {
         try (var partitions = new Partitions();
                 var group = new TestGroup(directory, 3, RARELY)) {
             group.startAll();
@@ -51,13 +54,17 @@ class SuccessionTest {
             group.awaitAgreement();
             int stuck = group.leader();
 
-            partitions.loseEntriesFrom(group.group.members().get(stuck).name());
+            if (oneHearsNothing) {
+                partitions.part(group.name(stuck), group.name(group.after(stuck, 1)));
+            }
+            partitions.loseEntriesFrom(group.name(stuck));
             var _ = group.leadership().append(TestGroup.entry("stuck"));
 
             until(
                     "another member leads",
                     () -> group.leads(group.after(stuck, 1)) || group.leads(group.after(stuck, 2)));
             group.write(5);
+            partitions.heal();
             group.awaitAgreement();
         }
     }
