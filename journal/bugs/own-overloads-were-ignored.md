@@ -14,3 +14,5 @@ That covers the `=` behind `IN`, `CASE`, `NULLIF` and `USING`, and the casts beh
 **Cost.** The database has the new attributes `routines.NAME`, which follow DDL after some seconds. A parameter of a domain counts as one of its base, so such a routine has calls on the base refused too.
 
 **Not covered.** `intarray` is trusted to answer as the built-in operators do, though it rejects a null element. A cast that the source declares implicit is not followed in choosing among overloads.
+
+**Tried to break it.** `IS DISTINCT FROM NULL`, `trim` and `substring … FROM` were refused beside a routine that PostgreSQL never chooses for them. They are answered again, and the test has them.

@@ -473,6 +473,8 @@ class RareFormsIT {
                 CREATE FUNCTION own.concat(text, varchar) RETURNS text RETURN $1 || $2;
                 CREATE FUNCTION own.date_trunc(text, own.day, int = 0) RETURNS date RETURN $2;
                 CREATE FUNCTION own.round(float8, int) RETURNS int RETURN 0;
+                CREATE FUNCTION own.btrim(varchar) RETURNS text RETURN 'own';
+                CREATE FUNCTION own.substring(varchar, int) RETURNS text RETURN 'own';
                 CREATE FUNCTION own.upper(text) RETURNS text RETURN 'own';
                 CREATE FUNCTION own.concat_ws(text, VARIADIC int[]) RETURNS text RETURN 'own';
                 CREATE FUNCTION own.alike(varchar, varchar) RETURNS bool RETURN true;
@@ -509,6 +511,7 @@ class RareFormsIT {
         onBoth("SET search_path = public, own");
         assertRefused(rivalled);
         assertSame(
+                "SELECT b IS DISTINCT FROM NULL, trim(a::varchar), substring(a::varchar FROM 1) FROM jobs",
                 "SELECT concat(id, a), concat(p), pg_catalog.concat(a, b), a OPERATOR(pg_catalog.||) b, a || 'x', 'x' || 'y', upper(a) FROM jobs",
                 "SELECT round(x, 1), date_trunc('day', d::timestamp), concat_ws('-', a), a = 'a', 'x' = 'y', ns @> '{1}', id::text FROM jobs ORDER BY p");
         onBoth("SET search_path = own, pg_catalog, public");

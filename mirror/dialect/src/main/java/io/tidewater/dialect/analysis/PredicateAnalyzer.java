@@ -117,7 +117,9 @@ final class PredicateAnalyzer {
     }
 
     private Expr isDistinct(Expr left, Expr right) {
-        checkRivals("=", left, right);
+        if (!left.isNull() && !right.isNull()) {
+            checkRivals("=", left, right);
+        }
         return Comparisons.isDistinct(functions, operand(left), operand(right));
     }
 

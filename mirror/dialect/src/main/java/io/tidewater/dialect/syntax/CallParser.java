@@ -61,6 +61,7 @@ final class CallParser {
 
     private Node substring(int offset) {
         List<Node> arguments = parser.expressions();
+        int listed = arguments.size();
         if (in().acceptKeyword("similar")) {
             throw in().unsupported("SUBSTRING with SIMILAR");
         }
@@ -73,7 +74,8 @@ final class CallParser {
         if (length != null || in().acceptKeyword("for")) {
             arguments.add(length != null ? length : parser.expression());
         }
-        return new Node.Call("substring", arguments, Node.Clauses.NONE, offset);
+        // With a keyword it is syntax, which always means the function of pg_catalog.
+        return new Node.Call("substring", arguments, Node.Clauses.NONE, offset, arguments.size() > listed);
     }
 
     private Node overlay(int offset) {
@@ -93,7 +95,7 @@ final class CallParser {
         if (in().acceptKeyword("from")) {
             arguments.addAll(0, parser.expressions());
         }
-        return new Node.Call(name, arguments, Node.Clauses.NONE, offset);
+        return new Node.Call(name, arguments, Node.Clauses.NONE, offset).asBuiltIn();
     }
 
     private Node ordinary(String name, int offset) {
