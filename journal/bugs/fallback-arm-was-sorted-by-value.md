@@ -15,3 +15,5 @@
 **Cost.** A correlated limit over `UNION ALL` sorts its rows.
 
 **Not covered.** The arms still have no order in an aggregate that is not copied, or when they come through another `WITH` query that is itself shared. The manual promises none.
+
+**Left.** Within an arm that is itself a set, such as `unnest(ARRAY[9, p.id, 0])`, a shared correlated `WITH` with a `LIMIT` takes the least value and not the first. The manual gives the rows of `UNION ALL` no order.

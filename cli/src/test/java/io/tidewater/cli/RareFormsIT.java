@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -238,6 +239,18 @@ class RareFormsIT {
                 for test in "fee IS NULL", "fee = 9":
                     print(sorted((row["id"], row["_op"]) for row in feed.scan(test).to_arrow().to_pylist() if row["id"]))"""))
                 .isEqualTo("[(1, 'delete')]\n[(1, 'insert'), (2, 'insert'), (3, 'insert')]\n");
+    }
+
+    @Test
+    @KnownBug(value = "The log lacks the zone by which a timestamp was converted", failsWith = "the old entry's value")
+    void oldEntriesOfTheFeedKeepATimestampThatGetsAZone() throws SQLException {
+        change("CREATE TABLE zoned (id int PRIMARY KEY, at timestamp); INSERT INTO zoned VALUES (1, '2026-01-01')");
+        change("ALTER TABLE zoned ALTER at TYPE timestamptz");
+        awaitReadable("zoned");
+
+        assertThat(rows(live, "SELECT count(at) FROM \"zoned$changes\" WHERE _op = 'insert'"))
+                .as("the old entry's value")
+                .isEqualTo(rows(source, "SELECT count(at) FROM zoned"));
     }
 
     @Test

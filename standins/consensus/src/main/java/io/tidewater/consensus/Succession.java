@@ -136,7 +136,9 @@ final class Succession {
     private void stepDown() throws IOException {
         // One that lacks more awaits a snapshot, whose transfer an election would cut short.
         long needed = division.getRaftLog().getStartIndex() - 1;
-        if (ask(_ -> true, peer -> peer.status().log().index() >= needed && peer.hasRoom()).size() >= config.majority()) {
+        if (ask(_ -> true, peer -> peer.status().log().index() >= needed && peer.hasRoom())
+                        .size()
+                >= config.majority()) {
             LOG.warn("This member's entries do not reach its followers, so it steps down");
             transfer(null);
         }
