@@ -219,3 +219,80 @@ That second run also showed that a node which makes a new copy of everything goe
 | Not checked | B9, B11, B12, D11, D14, D20, D25, D28, D32, D33, D38, D43, D48 to D51, D53, D56, D57, D59, D60, D62 to D67, D75 to D77, D79 to D83, D87 to D89, D91, D92 |
 
 No run went above 2,000 commits a second, and none was an upgrade. DDL under `event_triggers = off`, the subject of several of the last fixes, was not run.
+
+## The sixth check, of `4acd3087`
+
+Another model that wrote none of the code ran this commit on 12 shared cores, at a load of mostly 50 to 240. No wrong answers were planted. It added two recorders:
+
+| recorder | what it records, and what it compares that with |
+|---|---|
+| `hot` | 15 writers fight over at most 40 keys a table at the built-in source. Each books its effect in a tally, with which every read must agree. The feeds are replayed. |
+| `odd` | Two-phase commit, `MERGE`, access methods, tablespaces, replica identities and odd keys in PostgreSQL. Each transaction stores every table's digest. |
+
+| checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|
+| `peak` | 120101 | 7: a pause, cuts, a kill, a wipe | 1,738,234 | 18,206 | Held. |
+| `peak`, one source node | 120113 | 8 of query nodes, four of them at over 24,000 commits/s | 2,154,358 | 11,292 | Held. |
+| `fast`, five store voters, at both bounds | 120102 | 13: stuck uploads, old disks, two voters at once, kills | 34,212 | 25,137 | Held, through 8,259 refusals. The backlog reached 1.9 MB for a bound of 1 MB, which N6 allows. |
+| `built-in` | 120111 | 12: damage, a wipe, an old disk, cuts, a stuck upload | 33,475 | 33,453 | Every answer was right, but `live` stood for 30 s: [the store's leader could not replicate](bugs/leader-that-cannot-replicate.md). |
+| `chaos` | 120107 | 6: 2 power losses of all, old disks, a full disk | 5,846 | 1,802 | **Failed** [`fresh`](bugs/u1-stale-after-a-restart-of-all.md): 29 reads were about 37 s stale. The other checks passed. |
+| `chaos` | 120115 | 9: full disks, power losses | 8,023 | 1,546 | Held. |
+| `postgres` on 18, two capture nodes | 120103 | 9: a failover, crashes, a dropped slot, kills, a wipe, a cut | 5,446 | 2,951 | Held. |
+| `mix` on 15 | 120110 | 12: exclusions, cuts, pauses, kills | 4,420 | 10,143 | Held. |
+| `guard` on 18 | 120117 | 14: 2 failovers, a crash, cuts, wipes, kills | 3,092 | 4,301 of views | Held. |
+| `odd` on 18 | 120106 | 4: crashes, pauses | 428 | 3,722 | Held. |
+| `odd` on 15 | 120116 | 3: a kill, a pause, a crash | 345 | 3,982 | Held. |
+| `hot`, one source node, with DDL | 120105 | None | 17,065 | 2,436 | Held. |
+| `hot` | 120114 | The leader was killed and paused | 11,580 | 2,922 | Held. |
+| A key is inserted again after DDL | | None | 2,446 | 6 cases | **Failed** 3 of 3: [a second insert was accepted](bugs/second-insert-of-a-key.md). The controls held. |
+| The same after a change of leader | | 4 kills | 431 | 4 cases | **Failed** 2 of 2. The controls held. |
+| Key runs | 120104 | | | | Did not start, by a mistake in its script. |
+| Key runs and users | 120108 | A pause, a restart | | 6 checks | The checks of users held. The rest did not run, since the script found no key run. |
+| Key runs | 120109 | A lost run, a short run, an emptied bucket | 14 | 860 | **Failed**: [the short run stopped apply](bugs/damaged-key-run-stopped-apply.md). No answer was wrong. Recovery from the emptied bucket was not tried. |
+| Key runs | 120112 | A short run | 5 | 467 | **Failed** in the same way. The control held. |
+| One voter's large packets, or all, are lost | | 8 | | Not checked | **Failed**: [the leader stayed](bugs/leader-that-cannot-replicate.md), at the source 2 of 2 times and at the store 1 of 2. The controls held. |
+| The same, store only | | 4 | | Not checked | Held. |
+
+25,000 commits a second were not sustained. The best 30 s had 23,600 a second, with one source node, one store node and about 3 rows a commit.
+
+| how far | promises |
+|---|---|
+| Held | B5 to B7, D1 to D4, D13, D17 to D20, D23, D24, D31, D34 to D37, D39, D46, D55, D67, D84, D85, D90 |
+| **Broken** | B2, B3 and D29, by the second insert; D5, and B1 as a stall of `applied`, by the key run; D5, and D7 if a partial cut counts, by the lost packets; B4, after a power loss of all |
+| In part | B8: 40,000 rows. B9: 0.9M rows. B10, B11, D6, D8 to D12, D14 to D16, D21, D22, D25 to D27, D30, D32, D40 to D42, D44, D45, D47, D48, D52, D54, D58, D61, D66, D68 to D74, D78, D86, D91 |
+| Not checked | B12, D28, D33, D38, D43, D49 to D51, D53, D56, D57, D59, D60, D62 to D65, D75 to D77, D79 to D83, D87 to D89, D92 |
+
+## The seventh check, after the fixes that followed `4acd3087`
+
+A model that wrote none of the code made these runs, one at a time on 12 shared cores, at a load of 35 to 190. Fixes went in meanwhile. None showed a lost, doubled or wrong answer.
+Wrong sums and digests, a doubled key, a doubled feed row and positions that go back were planted in copies of the records of `hot` and `odd`, and all 12 were found.
+
+| commit | checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|---|
+| `1b7b7bcc` | `hot`, with DDL | 130101 | The leader was killed and paused | 3,021 | 1,806 | Held. |
+| `1b7b7bcc` | `postgres` on 18, two capture nodes | 130102 | 7: 3 failovers, a restore, a crash, a kill, a backlog | 4,930 | 4,190 | Held. A copy of everything began four times, which was not looked into. |
+| `c74bb859` | `fast` | 130104 | 9: lost large packets, kills, a wipe, and 3 fresh query nodes with 540 time-outs | 69,364 | 10,351 | Every answer was right. But nothing committed for 13.5 s, since [the source's leader stayed](bugs/leader-that-cannot-replicate.md), and the store's leader restarted, as told below. |
+| `c74bb859` | `migrations` on 18 | 130105 | A kill and a pause of capture | 61 with DDL | 108 tables | Held. Only 3 ran while capture stood. |
+| `c74bb859` | The source leader's large packets are lost | | 5 | | Not checked | Commits resumed after 10 to 14 s. |
+| `66d35ca0` | `odd` on 15 | 130103 | 3: a kill, a pause, a crash | 268 | 1,712 | Every answer was right, but it **broke D44**: DDL that was unread at the crash caused needless copies, a known issue. |
+| `f6affc2d` | The leader loses large packets to one follower, and all to the other | | 1 | | Not checked | **Failed**: [no commit in the 39 s that were watched](bugs/leader-that-cannot-replicate.md). |
+| `f6affc2d` | `postgres` on 18, two capture nodes | 130106 | 4 failovers, 2 pauses | 4,787 | 2,940 | Held, with no copy of everything. Some tables were copied again for lost receipts. |
+| `848c8bd8` | `built-in` | 130108 | 14: cuts, pauses, wipes, kills | 32,310 | 36,727 | Every answer was right, but it **failed** on an early `72000`, as told below. |
+| `848c8bd8` | `postgres` on 15, two capture nodes | 130109 | 6: 2 failovers, a restore, cuts, a backlog | 4,045 | 3,919 | Held. |
+| `4021df22` | `hot`, with DDL | 130110 | The leader was killed | 16,788 | 2,436 | Held. |
+| `4021df22` | `odd` on 18 | 130111 | 3: a kill, a pause, a crash | 225 | 2,462 | Every answer was right. Its log shows such needless copies too. |
+| `bec9230a` | The leader loses large packets to one follower, and all to the other | | 1 | | Not checked | **Failed** in the same way, though this commit has the fix `5e241580`. |
+
+With `tables.retention = 12s`, a query node was cut off for 24 s. Just after the cut, four of its reads got `72000`, though they had lasted only 0.5 to 5.4 s. It then recovered by itself.
+It probably served from a version whose change objects had expired, which [an earlier fix](bugs/p14-snapshot-too-old-early.md) should prevent. That was not traced, and not fixed when the runs ended.
+
+When a wiped store node came back, the sound leader restarted its log for "Log entry not found: index = 0". The store had no leader for about 2 s, which is within D7. It showed once, and was not fixed when the runs ended.
+
+| how far | promises |
+|---|---|
+| Held | B1 to B6, D1 to D4, D17 to D19, D23, D24, D34 to D37, D39, D46, D84, D85 |
+| **Broken** | D7, if a partial cut counts; D15, by the early `72000`; D44, by needless copies |
+| In part | B8: 40,000 rows. B10: answers, not counts of files. D5, D9, D10 and D40: recovery, not times. D6: pauses. D8: kills and wipes. D20, D21, D27, D29, D30, D32, D42, D45, D47, D52, D58, D61, D66, D67, D86, D91 |
+| Not checked | B7, B9, B11, B12, D11 to D14, D16, D22, D25, D26, D28, D31, D33, D38, D41, D43, D48 to D51, D53 to D57, D59, D60, D62 to D65, D68 to D83, D87 to D90, D92 |
+
+No run went above about 1,000 commits a second, reached the backlog's bound, or was an upgrade. Users, views, exclusions and DDL under `event_triggers = off` were not run.
