@@ -16,4 +16,5 @@
 
 **Not covered.** The arms still have no order in an aggregate that is not copied, or when they come through another `WITH` query that is itself shared. The manual promises none.
 
-**Left.** Within an arm that is itself a set, such as `unnest(ARRAY[9, p.id, 0])`, a shared correlated `WITH` with a `LIMIT` takes the least value and not the first. The manual gives the rows of `UNION ALL` no order.
+**Still open.** Within an arm that is a `VALUES` list or a set, a copied subquery takes the least value and not the first, where 0.3.0 took the first. And a union in a shared `WITH` can give its second arm.
+`Arms` drops an arm's own order, and stops at shared tables. Passing each arm's order on in `QueryAnalyzer.combine` has not been tried. `DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm` is marked as a known bug.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -296,6 +297,17 @@ class DifferentialTest {
                     WHERE (a, nullif(a, 7)) NOT IN (SELECT 2 * b, nullif(2 * b, 10) FROM generate_series(1, 1000000) b)"""), ZoneOffset.UTC);
 
         assertThat(ours.rows()).containsExactly(List.of("500000"));
+    }
+
+    @Test
+    @KnownBug(value = "An arm's own order is lost under a correlated limit", failsWith = "the first arm's first row")
+    void aCorrelatedLimitTakesTheFirstRowOfTheFirstArm() {
+        var query = Probe.of(
+                "SELECT nullif((SELECT x FROM (VALUES (99), (p.id)) v(x) UNION ALL SELECT 0 LIMIT 1), -7) FROM pairs p");
+
+        assertThat(mirror.answer(query, ZoneOffset.UTC))
+                .as("the first arm's first row")
+                .isEqualTo(Answer.of(postgres, query));
     }
 
     /** PostgreSQL computes {@code (SELECT x.id)} here for the first row only, so it is asked with {@code x.id}. */

@@ -12,6 +12,7 @@ import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What Tidewater does to the database. */
 class InstallationTest extends OnEachVersion {
+    private static final String WAITING = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";
+
     @Test
     void aNewClusterKeyLosesNoUnreadDdl() throws IOException {
         rig.sql("CREATE TABLE t AS SELECT 1 AS id");
@@ -274,12 +277,32 @@ class InstallationTest extends OnEachVersion {
             Thread.ofVirtual().start(drop);
             Eventually.until(
                     "the drop waits",
-                    () -> !rig.query(
-                                    "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'")
+                    () -> !rig.query(WAITING)
                             .isEmpty());
             writing.execute("COMMIT");
 
             assertThatCode(drop::get).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "The upgrade alters a table that pg_dump has locked", failsWith = "the upgrade has ended")
+    void anUpgradeDoesNotWaitForADump() throws Exception {
+        rig.install();
+        Database database = Database.of(rig.config());
+        rig.sql("ALTER TABLE %s.commit_hook DROP types".formatted(database.name())); // As 0.3.0 has it.
+        try (Link link = database.connect();
+                Connection dump = rig.connect();
+                var locking = dump.createStatement()) {
+            locking.execute("BEGIN; LOCK %s.commit_hook IN ACCESS SHARE MODE".formatted(database.name()));
+            var upgrade = new FutureTask<>(() -> Installation.install(link, rig.config()), true);
+            Thread.ofVirtual().start(upgrade);
+            Eventually.until("it ends or waits", () -> upgrade.isDone() || !rig.query(WAITING).isEmpty());
+            boolean ended = upgrade.isDone();
+            locking.execute("ROLLBACK");
+            upgrade.get();
+
+            assertThat(ended).as("the upgrade has ended").isTrue();
         }
     }
 
