@@ -16,5 +16,6 @@
 
 **Not covered.** The arms still have no order in an aggregate that is not copied, or when they come through another `WITH` query that is itself shared. The manual promises none.
 
-**Still open.** Within an arm that is a `VALUES` list or a set, a copied subquery takes the least value and not the first, where 0.3.0 took the first. And a union in a shared `WITH` can give its second arm.
-`Arms` drops an arm's own order, and stops at shared tables. Passing each arm's order on in `QueryAnalyzer.combine` has not been tried. `DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm` is marked as a known bug.
+**A second try to break it** found that within an arm that is a `VALUES` list or a set, a copied subquery took the least value and not the first. An arm that reads the outer row now keeps its order: `DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm`.
+
+**Still open.** A union in a shared `WITH` can give its second arm, as in 0.3.0, since `Arms` stops at shared tables. `aCorrelatedLimitTakesTheArmsOfAMaterializedUnionInTurn` is marked as a known bug. By reading, an arm that reads no outer row still loses its order.

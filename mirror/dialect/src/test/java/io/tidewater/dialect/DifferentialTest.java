@@ -299,15 +299,31 @@ class DifferentialTest {
         assertThat(ours.rows()).containsExactly(List.of("500000"));
     }
 
-    @Test
-    @KnownBug(value = "An arm's own order is lost under a correlated limit", failsWith = "the first arm's first row")
-    void aCorrelatedLimitTakesTheFirstRowOfTheFirstArm() {
-        var query = Probe.of(
-                "SELECT nullif((SELECT x FROM (VALUES (99), (p.id)) v(x) UNION ALL SELECT 0 LIMIT 1), -7) FROM pairs p");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "nullif((SELECT x FROM (VALUES (99), (p.id)) v(x) UNION ALL SELECT 0 LIMIT 1), -7)",
+                "nullif((SELECT x FROM unnest(ARRAY[99, p.id]) x UNION ALL SELECT 0 LIMIT 1), -7)",
+                "(SELECT unnest(ARRAY[99, p.id]) UNION ALL SELECT 0 LIMIT 1 OFFSET 1)",
+                "(WITH w AS (SELECT unnest(ARRAY[9, p.id, 0]) AS e UNION ALL SELECT -1 LIMIT 1) SELECT a.e + b.e FROM w a, w b)"
+            })
+    void aCorrelatedLimitTakesTheFirstRowOfTheFirstArm(String value) {
+        var query = Probe.of("SELECT id, %s AS v FROM pairs p ORDER BY id".formatted(value));
 
         assertThat(mirror.answer(query, ZoneOffset.UTC))
                 .as("the first arm's first row")
                 .isEqualTo(Answer.of(postgres, query));
+    }
+
+    @Test
+    @KnownBug(
+            value = "The arms of a materialized union are mixed",
+            failsWith = "the first arm's first row",
+            intermittent = true)
+    void aCorrelatedLimitTakesTheArmsOfAMaterializedUnionInTurn() {
+        aCorrelatedLimitTakesTheFirstRowOfTheFirstArm("""
+                (WITH w AS MATERIALIZED ((SELECT id AS x FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5)
+                 SELECT x FROM w LIMIT 1)""");
     }
 
     /** PostgreSQL computes {@code (SELECT x.id)} here for the first row only, so it is asked with {@code x.id}. */

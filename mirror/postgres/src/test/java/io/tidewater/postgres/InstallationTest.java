@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What Tidewater does to the database. */
 class InstallationTest extends OnEachVersion {
-    private static final String WAITING = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";
+    private static final String WAITING =
+            "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";
 
     @Test
     void aNewClusterKeyLosesNoUnreadDdl() throws IOException {
@@ -275,10 +276,7 @@ class InstallationTest extends OnEachVersion {
             var drop = new FutureTask<>(
                     () -> dropping.execute("BEGIN; DROP FUNCTION %s.remembered(); ROLLBACK".formatted(schema)));
             Thread.ofVirtual().start(drop);
-            Eventually.until(
-                    "the drop waits",
-                    () -> !rig.query(WAITING)
-                            .isEmpty());
+            Eventually.until("the drop waits", () -> !rig.query(WAITING).isEmpty());
             writing.execute("COMMIT");
 
             assertThatCode(drop::get).doesNotThrowAnyException();
@@ -297,7 +295,9 @@ class InstallationTest extends OnEachVersion {
             locking.execute("BEGIN; LOCK %s.commit_hook IN ACCESS SHARE MODE".formatted(database.name()));
             var upgrade = new FutureTask<>(() -> Installation.install(link, rig.config()), true);
             Thread.ofVirtual().start(upgrade);
-            Eventually.until("it ends or waits", () -> upgrade.isDone() || !rig.query(WAITING).isEmpty());
+            Eventually.until(
+                    "it ends or waits",
+                    () -> upgrade.isDone() || !rig.query(WAITING).isEmpty());
             boolean ended = upgrade.isDone();
             locking.execute("ROLLBACK");
             upgrade.get();

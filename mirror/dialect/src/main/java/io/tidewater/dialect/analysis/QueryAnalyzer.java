@@ -176,7 +176,13 @@ final class QueryAnalyzer {
             return input(
                     new Plan.Combination(operator, combination.all(), fill(left, slots), fill(right, slots)), left);
         }
-        Input all = input(new Plan.Combination(operator, true, fill(left, slots), fill(right, slots)), left);
+        Input all = input(
+                new Plan.Combination(
+                        operator,
+                        true,
+                        fill(left.asArm(analysis.functions), slots),
+                        fill(right.asArm(analysis.functions), slots)),
+                left);
         if (combination.all()) {
             return all;
         }

@@ -63,6 +63,14 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
                 : new Rows(select.arranged(select.arrangement().usually(sequence.keys())), columns, sequence);
     }
 
+    /** For an arm of a UNION ALL, whose rows a correlated limit takes in their usual order. */
+    Rows asArm(Functions functions) {
+        Plan.Arrangement own = select.arrangement();
+        return own.isCut() || !own.distinctOn().isEmpty() || !project(values()).isCorrelated()
+                ? this
+                : new Rows(select.arranged(own.usually(withSets(functions).keys())), columns, sequence);
+    }
+
     /** A series alone keeps its order without a sort, which would have to wait for its end. */
     private static boolean streamsSeries(Plan plan) {
         return plan instanceof Plan.Series
