@@ -6,11 +6,12 @@
 
 **Cause.** Heartbeats are small and travel apart from entries, so no follower stood for election. A handover needs a follower that has the whole log, and none had.
 
-**Fix.** A leader steps down if it has synced entries of which none has committed for 8 s. It does so only if enough followers answer to elect a leader alone, and none of those awaits a snapshot.
+**Fix.** A leader steps down if it has synced entries of which none has committed for 8 s. It does so only if enough followers answer to make a majority with it, and none of those awaits a snapshot.
 
 **Test.** `SuccessionTest.aLeaderWhoseEntriesAreLostStepsDown`, which fails without the fix. On real nodes commits resumed after 9 s, in two tries of two. The store's stall did not show again.
 
-**Cost.** If the followers' disks all hang for 8 s, there is an election, and open transactions roll back.
+**Cost.** If the disks of the followers that run all hang for 8 s, there is an election, and open transactions roll back.
 
 **Tried to break it.** The first fix went by the slower follower, so pausing one for 8.7 s made a healthy leader step down, three times of three. It now goes by the commit index. `aLeaderThatStillReachesAMajorityStays` fails without that.
 A later check under load found that the leader stayed if one follower heard no heartbeats either, since that one did not count as caught up. It now counts unless it needs a snapshot, and the first test has that case too.
+The leader then still stayed if it could not reach one follower at all, since it wanted a majority of answers without its own. `itStepsDownBesideAFollowerThatItCannotAsk` shows that.

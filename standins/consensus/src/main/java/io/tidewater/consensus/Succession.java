@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -132,13 +133,13 @@ final class Succession {
         return stepsWithoutDelivery >= STEPS_WITHOUT_DELIVERY;
     }
 
-    /** No follower has this member's whole log, so none can be handed the lead. They must be able to elect one alone. */
+    /** No follower has this member's whole log, so none can be handed the lead. Those that answer should be enough to commit. */
     private void stepDown() throws IOException {
+        Collection<Standing> followers = ask(_ -> true, Standing::hasRoom).values();
         // One that lacks more awaits a snapshot, whose transfer an election would cut short.
         long needed = division.getRaftLog().getStartIndex() - 1;
-        if (ask(_ -> true, peer -> peer.status().log().index() >= needed && peer.hasRoom())
-                        .size()
-                >= config.majority()) {
+        if (followers.size() >= Math.max(1, config.majority() - 1)
+                && followers.stream().allMatch(peer -> peer.status().log().index() >= needed)) {
             LOG.warn("This member's entries do not reach its followers, so it steps down");
             transfer(null);
         }

@@ -69,6 +69,25 @@ class SuccessionTest {
         }
     }
 
+    /** The silent one may be cut off from this member alone. */
+    @Test
+    void itStepsDownBesideAFollowerThatItCannotAsk() throws IOException {
+        try (var partitions = new Partitions();
+                var group = new TestGroup(directory, 3, RARELY)) {
+            group.startAll();
+            group.write(5);
+            group.awaitAgreement();
+            int stuck = group.leader();
+            var leadership = group.leadership();
+
+            group.stop(group.after(stuck, 1));
+            partitions.loseEntriesFrom(group.name(stuck));
+            var appended = leadership.append(TestGroup.entry("stuck"));
+
+            until("it has given up the entry", appended::isDone);
+        }
+    }
+
     @Test
     void aLeaderThatStillReachesAMajorityStays() throws Exception {
         try (var partitions = new Partitions();
