@@ -283,6 +283,8 @@ Wrong sums and digests, a doubled key, a doubled feed row and positions that go 
 | `4021df22` | `odd` on 18 | 130111 | 3: a kill, a pause, a crash | 225 | 2,462 | Every answer was right. Its log shows such needless copies too. |
 | `bec9230a` | The leader loses large packets to one follower, and all to the other | | 1 | | Not checked | **Failed** in the same way, though this commit has the fix `5e241580`. |
 
+The author of [the next fix](bugs/leader-that-cannot-replicate.md), `bc70bbd9`, ran that last case once more. Commits resumed after 11 s.
+
 With `tables.retention = 12s`, a query node was cut off for 24 s. Just after the cut, four of its reads got `72000`, though they had lasted only 0.5 to 5.4 s. It then recovered by itself.
 It probably served from a version whose change objects had expired, which [an earlier fix](bugs/p14-snapshot-too-old-early.md) should prevent. That was not traced, and not fixed when the runs ended.
 

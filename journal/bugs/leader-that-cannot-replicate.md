@@ -15,3 +15,4 @@
 **Tried to break it.** The first fix went by the slower follower, so pausing one for 8.7 s made a healthy leader step down, three times of three. It now goes by the commit index. `aLeaderThatStillReachesAMajorityStays` fails without that.
 A later check under load found that the leader stayed if one follower heard no heartbeats either, since that one did not count as caught up. It now counts unless it needs a snapshot, and the first test has that case too.
 The leader then still stayed if it could not reach one follower at all, since it wanted a majority of answers without its own. `itStepsDownBesideAFollowerThatItCannotAsk` shows that.
+On real nodes commits then resumed after 11 s, in one try. No tester has tried this last change.
