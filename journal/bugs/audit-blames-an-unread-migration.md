@@ -11,3 +11,5 @@
 **Test.** `MigrationTest.unreadDdlIsNotBlamedOnceAStatementWithoutANoticeHasWrittenTheSameRowOfTheCatalog` failed before, on 15 and 18. `unreadDdlDoesNotHideWhatWentUnseenBeforeIt` is unchanged.
 
 **Cost.** Receipts have the new column `written`, and each notice reads its table's columns once more.
+
+**Tried to break it.** Twelve migrations ran on 18 while capture was down. The rows were right, and the audit blamed no table.

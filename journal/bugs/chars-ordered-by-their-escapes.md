@@ -11,3 +11,5 @@
 **Test.** `PostgresIT.mirrorsPgbenchIntoMinio` orders and compares all 256 values, as a primary key.
 
 **Cost.** A range of `"char"` values skips no files and uses no index. Equality still does.
+
+**Tried to break it.** Of 21 queries, 18 agreed and three got `0A000`, as in 0.3.0.

@@ -9,3 +9,5 @@
 **Fix.** `Resolution` applies that rule. `@>` and `&&` still demand like arrays, as in PostgreSQL. `||` no longer makes text of a `citext` whose schema is off the path, since it has no such operator.
 
 **Test.** `RareFormsIT.aFunctionOfAnArrayTakesCitextBesideText`, which was a known bug's test.
+
+**Tried to break it.** Further queries gave nothing worse than 0.3.0.

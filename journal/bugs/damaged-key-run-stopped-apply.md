@@ -11,3 +11,5 @@
 **Test.** `ApplyTest.aDamagedKeyRunIsGivenUpByASearchOrAMerge`.
 
 **Cost.** Finding keys is slower until those files get a new run, after the next large file or a restart.
+
+**Tried to break it.** On real nodes a run that was cut short, and one with flipped bytes, were given up. `applied` moved within 5 s, and `verify` passed.

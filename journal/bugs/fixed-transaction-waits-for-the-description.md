@@ -9,3 +9,5 @@
 **Fix.** Such a transaction gets `55000` at once, with the hint to start a new one.
 
 **Test.** `DescriptionGateTest.aTransactionFixedBeforeTheDescriptionIsRefusedAtOnce`. The fix has no cost.
+
+**Tried to break it.** It was only read.

@@ -9,3 +9,5 @@
 **Fix.** While the mirror has neither, every user gets `SourceIsNotDescribed`, which says to try again.
 
 **Test.** `ServedTablesTest.noTableIsCalledAbsentWhileARestoredMirrorKnowsNone`. The fix has no cost.
+
+**Tried to break it.** PyIceberg read 2.6M rows, and an absent table was still denied. No restore was tried.

@@ -11,3 +11,5 @@
 **Test.** `InstallationTest.aNewClusterKeyLosesNoUnreadDdl`.
 
 **Cost.** A new key no longer changes the prefix. That is not what proves a notice: [its receipt is](a2-reader-forges-notices.md).
+
+**Tried to break it.** A new key, an upgrade from 0.3.0 and unread DDL came at once. The DDL was followed, and nothing was copied.

@@ -13,3 +13,5 @@
 **Cost.** Lifting any exclusion from before the upgrade by editing the file needs a higher `source.revision`, and so does setting `source.tables` back to `*`.
 
 **What stays.** A pattern that was removed from `source.tables` or `source.allow_columns` under 0.3.0 is not known. To refuse it would mean refusing every addition to those lists. Nor is an old file recognized at the upgrade's own first start.
+
+**Tried to break it.** After an upgrade from 0.3.0, a file that lifts an exclusion was refused. A restart, a further table and a lift by `--set` were accepted.

@@ -11,3 +11,5 @@
 **Test.** `InstallationTest.aRestoreMayDropWhatCaptureIsJustWriting`, which fails without the fix.
 
 **Cost.** None.
+
+**Tried to break it.** Eight runs of `pg_restore --clean` beside capture passed, which is too few to show that a race has gone.

@@ -13,3 +13,5 @@ The code assumed that every writer asks for the bound first, but one that builds
 **Test.** `KeyCeilingsTest`, which fails without the fix.
 
 **Cost.** Such a commit is acknowledged only once that search has ended. It is made once for each table, and took about 1 s behind 400,000 deleted rows.
+
+**Tried to break it.** The first case gave `23505` in both of two runs, and reading found no other gap.

@@ -11,3 +11,5 @@
 **Test.** `JobBoardTest.theJobsOfAnEarlierFormatAreLeftToItsNodes`.
 
 **Cost.** Until it is upgraded, a committer whose standbys are upgraded does its compactions itself.
+
+**Tried to break it.** It was only read. Two loads that were meant to try it posted no job.

@@ -12,3 +12,5 @@ A new table without a namesake got `42P01`.
 **Tests.** `ForgeryAcrossACrashTest.aNameThatWasTakenBeforeItIsAwaitedUntilItsRelationIsDescribed`, and `RelationNamespaceTest.anAwaitedNameEndsTheSearch` for queries.
 
 **Cost.** A forged notice that is unread at a crash can make a name fail for as long. Listings of tables lack an awaited one.
+
+**Tried to break it.** PostgreSQL crashed with eight changes of tables and views unread. Afterwards every name answered as at the source. The wait itself was not watched.

@@ -22,3 +22,5 @@ On a cluster, eight fresh nodes met 1,735 time-outs of 1 to 300 ms among 6,349 s
 | An interrupt of a closed connection | `DuckConnection` does both under one lock, and a query gives up its interrupt before its connection. |
 | The rule that ends a worker which cannot be stopped | It ends only the worker. Nothing ends a node for being slow. |
 | A failure of the watchdog | It catches what a look for a stop throws. |
+
+**Tried to break it.** 401 time-outs and cancels on four fresh nodes ended none.

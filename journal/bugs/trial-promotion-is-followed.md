@@ -15,3 +15,5 @@ The note outlasts restarts of capture, and goes when the server is rebuilt as a 
 **Cost.** A real failover that promotes before it stops the old primary looks the same. If capture saw both take writes, it waits until the old one is back as a standby or out of the URL, or for `postgres install`.
 
 **What no rule can tell.** If capture never reaches both at once, it sees a primary that is gone and a successor, as in any failover or restore. That includes one address that is moved to the trial.
+
+**Tried to break it.** A trial was not followed while the primary restarted, and a real failover after it was. One with 3 s of overlap waited for `postgres install`. No copy of a disk was tried.

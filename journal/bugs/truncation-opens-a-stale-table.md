@@ -11,3 +11,5 @@
 **Test.** `OverlappingDdlTest.aTruncationDoesNotOpenATableThatAwaitsItsDescription` failed before, on 15 and 18, with a repair by the audit.
 
 **Cost.** Such a table is readable a moment later, and rows that are loaded with its truncation are copied.
+
+**Tried to break it.** A table that is reloaded without a pause [was then never copied](reloaded-table-is-never-copied.md).

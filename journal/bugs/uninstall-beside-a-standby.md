@@ -11,3 +11,5 @@
 **Test.** `InstallationTest.uninstallingKeepsCaptureNodesOutOrRefuses`, which fails without the fix.
 
 **Cost.** A standby that takes over before the command has the lock must be stopped by hand.
+
+**Tried to break it.** Beside a second capture node it refused three times of three, and removed nothing. It does not say that it leaves the local node stopped.

@@ -11,3 +11,5 @@
 **Test.** `PostgresIT.mirrorsPgbenchIntoMinio` begins that step while capture is stopped, and then starts capture.
 
 **Cost.** If a node dies in that step, `up` says so only after three minutes.
+
+**Tried to break it.** By reading, the last step now waits for every node, so one dead query node fails `up` after three minutes.

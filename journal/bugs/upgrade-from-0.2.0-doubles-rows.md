@@ -9,3 +9,5 @@
 **Fix.** The first commit after such a bookmark stores the catalog anew.
 
 **Test.** `UpgradeTest.noNewBookmarkNamesACatalogOfTheSecondRelease`. The fix has no cost.
+
+**Tried to break it.** It was only read. The reader noted that the test checks the cause, and no longer that nothing is copied.

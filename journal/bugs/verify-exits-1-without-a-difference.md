@@ -11,3 +11,5 @@
 **Test.** `PostgresIT.mirrorsPgbenchIntoMinio` expects 2 of a `verify` that is refused, and 1 of a difference.
 
 **Cost.** A script that looks for 1 alone no longer notices a `verify` that could not run.
+
+**Tried to break it.** It exited 0 for an equal mirror, and 2 for three kinds of error.

@@ -20,3 +20,5 @@ So scans, merges and Iceberg's rewriting all get the same values. The id still c
 - `json` to `jsonb`, floats and the types of extensions need the source's own functions.
 
 A `USING` is never applied to older entries, since it may call anything.
+
+**Tried to break it.** Twelve widenings in one statement kept their older values, also under filters. Iceberg and deletes were not tried.

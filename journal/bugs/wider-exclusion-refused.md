@@ -11,3 +11,5 @@
 **Tests.** `ChoiceHistoryTest.norDoesAPatternThatLetsInNoMore` failed before. `LastingExclusionsTest.aWiderExclusionNeedsNoRevisionUnlessItMissesWhatHasBeenRenamed` has both outcomes, with each record.
 
 **What stays.** The mirror's record lists partitions by their own names, so a wider pattern that misses one of those still needs a revision.
+
+**Tried to break it.** A wider pattern was accepted after an upgrade from 0.3.0.
