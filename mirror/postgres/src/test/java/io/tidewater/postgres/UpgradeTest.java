@@ -203,6 +203,14 @@ class UpgradeTest extends OnEachVersion {
                 .isNotEmpty()
                 .extracting(Bookmark::catalog)
                 .doesNotContain(oldCatalog);
+        assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
+
+        rig.stopCapture();
+        rig.startCapture();
+
+        Eventually.until("capture serves", () -> rig.report().serving());
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("copied_rows_total")).hasValue(0);
     }
 
     private Bookmark newestBookmark() {
