@@ -136,7 +136,7 @@ These changed after `f873adc3`.
 
 | change | finding |
 |---|---|
-| `chaos` opens its catalog with `warehouse=pinned`, and accepts `VersionExpired` in place of HTTP 410. | As strict. It never reads a catalog that moves, which is now the default; `IcebergIT` and the second workload do. |
+| `chaos` accepts `VersionExpired` in place of HTTP 410. | As strict. It never reads a catalog that moves; `IcebergIT` and the second workload do. |
 | The simulation | Stricter: it pages feeds and purges, and demands that pages expire. The new draw changes what each seed does. |
 | `ChaosIT` and `CrashIT` | Unchanged. `ChaosIT` is still skipped on fewer than 8 cores, so a run of the tests there has no chaos on a real cluster. Where it runs, it is as strict. |
 | The simulation's check for garbage | Stricter: [memberships must cease, and pins keep their length](bugs/p12-memberships-pile-up.md). |

@@ -36,7 +36,7 @@ The protocol has no notion of a query: the server sees only loads of single tabl
 The refusal works because manifests are served by the catalog, and an engine loads all of a query's tables before it reads any manifest. An empty table has no manifest, so it gets one deleted row.
 Only the choice of when to move is a guess. Three simpler guesses failed on paper. Moving at every reload lets two cached tables refuse each other for ever under traffic, so a refused table only catches up.
 It also mixes a script that loads and reads one table after another, so a script moves only on coming round to a table again. Moving only after a pause never moves a client that polls.
-An engine that plans one table before it loads the next is not protected, so [unknown clients are pinned](bugs/iceberg-engine-that-scans-while-it-binds.md).
+An engine that plans one table before it loads the next is not protected, so [a client is pinned unless it asks to move](bugs/iceberg-engine-that-scans-while-it-binds.md).
 
 Spark 4.1 without its cache joined three relations for 30 s while the position moved every second: 27 queries, all at one position. Three threads on one catalog ran 102, of which 2 were refused and none mixed.
 Expiry first went by whether the version's entry still existed. It outlasts the files, so now its age decides.

@@ -115,7 +115,7 @@ B rows are the basic requirements, and D rows come from the documents (`docs/NAM
 
 | id | promise | a breach looks like |
 |---|---|---|
-| D52 | A catalog sees all tables at one applied position, which with `warehouse=pinned` never moves (see D87). Spark and PyIceberg get `applied`'s rows and feeds. | Mixed or older position; other rows. |
+| D52 | A catalog sees all tables at one applied position, which moves only with `warehouse=moving` (see D87). Spark and PyIceberg get `applied`'s rows and feeds. | Mixed or older position; other rows. |
 | D53 | Read-only. Its keys open one table at one position, and end within a second of a revoke, new token or removal (but see D89). Dropped columns are zeros. | They open more, or last. |
 
 ## Access (querying, deployment, operating)

@@ -6,4 +6,4 @@
 
 **Cause.** The earlier position had expired, so `Connection.load` moved on, as it does after 5 minutes. The manual named only those minutes and the client's silence.
 
-**Fix.** The manual names the case. The code is unchanged, and there is no new test: an expired position cannot be served, and the tables that were loaded at it are refused from then on. `warehouse=pinned` gives an error in place of the move.
+**Fix.** The manual names the case. The code is unchanged, and there is no new test: an expired position cannot be served, and the tables that were loaded at it are refused from then on. A pinned catalog gives an error in place of the move.

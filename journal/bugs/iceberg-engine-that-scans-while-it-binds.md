@@ -1,15 +1,16 @@
-# An Iceberg engine that scans while it binds could mix positions
+# An Iceberg client that scans between its loads could mix positions
 
 **Found by** a tester (a model) who read `Connection`.
 
-**How it showed.** Over HTTP, a client that the catalog does not know loaded a table, read its file, and loaded it again after a commit. It got the next position, with no error. In one query that breaks D87. No real engine was seen to do it.
+**How it showed.** A client loaded a table, read its file, and loaded it again after a commit. It got the next position, with no error.
+0.3.0 promised one position for each connection, so a script or job that followed its manual could see an invoice without its shipment.
 
 **Cause.** A move is safe because it refuses scans that are planned later. It cannot take back one that is planned already, and such a query's requests are the same as those of two queries.
 
-**Fix.** Only PyIceberg and Iceberg's Java library get a catalog that moves. Any other is pinned when it opens, as all were in 0.3.0.
+**Fix.** Every catalog is pinned when it opens, as in 0.3.0, unless its client asks for `warehouse=moving`.
 
-**Test.** `ServedTablesTest.onlyClientsThatAreKnownToLoadAllTablesBeforeTheyScanMove`, which failed without the fix.
+**Test.** `ServedTablesTest.aClientThatScansBetweenItsLoadsKeepsItsPositionUnlessItAskedToMove`, which failed without the fix. `IcebergIT` reads under traffic with the default settings of Spark and PyIceberg.
 
-**Cost.** Another client opens the catalog again for newer data, and gets `VersionExpired` after `tables.retention`.
+**Cost.** A long-running engine needs that option. Without it, `REFRESH TABLE` changes nothing, and `VersionExpired` comes after `tables.retention`.
 
-**Left.** The headers do not tell Spark from another engine on the Java library, and a PyIceberg script chooses its own order. The manual tells both to load first, or to pin.
+**Failed try.** Pinning only unknown clients. The headers do not tell Spark from another program on the Java library, and a PyIceberg script chooses its own order.

@@ -96,7 +96,7 @@ def follow(engine, refreshed):
 
 
 def connect():
-    return client(warehouse="pinned", **{"cache-enabled": "false"})
+    return client(**{"cache-enabled": "false"})
 
 
 client = {"pyiceberg": PyIceberg, "spark": Spark}[sys.argv[1]]
@@ -128,10 +128,17 @@ if client is Spark:
     read["lineage"] = lines(engine.rows("shipments", lineage)) + lines(engine.rows("kinds$changes", lineage))
 print(json.dumps(read))
 
-kept = client()
+
+def open_moving(**options):
+    return client(warehouse="moving", **options)
+
+
+kept = open_moving()
 moving = {"both_refreshed": follow(kept, PAIR), "one_refreshed": follow(kept, PAIR[:1])}
-moving["refreshed_again"] = follow(client(**{"cache-enabled": "false"}), []) if client is Spark else follow(kept, PAIR)
-caching = client(**{"io.manifest.cache-enabled": "true"})
+moving["refreshed_again"] = (
+    follow(open_moving(**{"cache-enabled": "false"}), []) if client is Spark else follow(kept, PAIR)
+)
+caching = open_moving(**{"io.manifest.cache-enabled": "true"})
 caching.refresh(PAIR[1])
 moving["manifests_cached"] = follow(caching, PAIR[:1])
 print(json.dumps(moving))

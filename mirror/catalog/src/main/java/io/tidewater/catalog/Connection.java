@@ -13,7 +13,7 @@ import java.util.Set;
 /**
  * The version at which one client sees all tables, and when it moves.
  *
- * <p>The protocol does not say where a query begins. But a client that moves loads all of a query's tables before it plans a scan of
+ * <p>The protocol does not say where a query begins. But a client that asks to move loads all of a query's tables before it plans a scan of
  * any, and planning reads manifests from here. So one rule keeps a query at one position: {@link #plan} refuses a table that
  * differs from what the connection's version holds. All the rest only guesses when a move is wanted and disturbs no query.
  * A wrong guess costs an error or a moment's delay, never a mixed answer.

@@ -86,9 +86,8 @@ final class RestApi {
     private Map<String, ?> answer(HttpExchange exchange, Reader reader) {
         String path = exchange.getRequestURI().getRawPath();
         if (path.equals("/v1/config")) {
-            // Another engine may scan one table before it loads the next, and a move between the two would go unseen.
-            boolean pinned =
-                    hasParameter(exchange, "warehouse=pinned(&|$)") || !(isEngine(exchange) || isPython(exchange));
+            // A client may scan one table before it loads the next, and a move between the two would go unseen.
+            boolean pinned = !hasParameter(exchange, "warehouse=moving(&|$)");
             return Map.of(
                     "defaults",
                     Map.of(),

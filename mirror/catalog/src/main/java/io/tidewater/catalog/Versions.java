@@ -188,7 +188,7 @@ final class Versions implements Connection.History {
         return new Refusal(
                 HttpURLConnection.HTTP_BAD_REQUEST,
                 "VersionExpired",
-                "This position has outlived tables.retention. " + LOAD_AGAIN
-                        + " A pinned catalog must be opened again.");
+                "This position has outlived tables.retention. Open the catalog again. "
+                        + "If it has warehouse=moving, this is enough: " + LOAD_AGAIN);
     }
 }

@@ -53,12 +53,14 @@ class ServedTablesTest {
     }
 
     @Test
-    void onlyClientsThatAreKnownToLoadAllTablesBeforeTheyScanMove() throws Exception {
+    void aClientThatScansBetweenItsLoadsKeepsItsPositionUnlessItAskedToMove() throws Exception {
         try (TestCatalog catalog = serving(file())) {
-            List<String> clients = List.of(
-                    catalog.open("User-Agent", "duckdb/v1.4.0"),
-                    catalog.open("User-Agent", "PyIceberg/0.11.0"),
-                    catalog.open("X-Client-Version", "Apache Iceberg 1.12.0"));
+            List<String> clients = new ArrayList<>();
+            for (String query : List.of("", "?warehouse=moving")) {
+                clients.add(catalog.open(query, "User-Agent", "duckdb/v1.4.0"));
+                clients.add(catalog.open(query, "User-Agent", "PyIceberg/0.11.0"));
+                clients.add(catalog.open(query, "X-Client-Version", "Apache Iceberg 1.12.0"));
+            }
             for (String client : clients) {
                 assertThat(catalog.download(catalog.load(client, "t")).statusCode())
                         .isEqualTo(200);
@@ -72,7 +74,7 @@ class ServedTablesTest {
                         .at("/snapshots/0/summary/tidewater.position")
                         .asText());
             }
-            assertThat(positions).containsExactly("1", "2", "2");
+            assertThat(positions).containsExactly("1", "1", "1", "2", "2", "2");
         }
     }
 

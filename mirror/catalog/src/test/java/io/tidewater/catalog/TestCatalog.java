@@ -155,12 +155,12 @@ final class TestCatalog implements AutoCloseable {
     }
 
     Loaded load(String name) throws IOException, InterruptedException {
-        return load(open(), name);
+        return load(open(""), name);
     }
 
-    /** The prefix for a client with these names and values of headers. */
-    String open(String... headers) throws IOException, InterruptedException {
-        return json("/v1/config", headers).at("/overrides/prefix").asText();
+    /** The prefix for a client with this query string, and these names and values of headers. */
+    String open(String query, String... headers) throws IOException, InterruptedException {
+        return json("/v1/config" + query, headers).at("/overrides/prefix").asText();
     }
 
     Loaded load(String prefix, String name) throws IOException, InterruptedException {

@@ -55,7 +55,7 @@ final class CatalogClient implements AutoCloseable {
 
     /** Returns the prefix under which all tables are at one position. */
     String connect() {
-        return ask("/v1/config?warehouse=pinned").at("/overrides/prefix").asText();
+        return ask("/v1/config").at("/overrides/prefix").asText();
     }
 
     Table load(String prefix, String name) {
