@@ -30,7 +30,7 @@ differences would have hidden most findings, since valid queries that failed out
 | Both fail, differently | It raises our SQLSTATE for a part of the query, or for the whole query on one row. |
 
 Other rows are excused in two cases. With `HAVING` on a column of grouping sets, PostgreSQL 15 can return rows that fail it, if two sets name one column. There the query is put to version 18, which must give exactly our rows.
-And PostgreSQL can [keep the first value of `(SELECT x.id)`](bugs/correlated-with-over-a-shared-one.md). There it is asked again with `x.id`, and must give exactly our rows.
+And PostgreSQL can [keep the first value of `(SELECT x.id)`](bugs/correlated-with-over-a-shared-one.md). If its plan shows that, it is asked again with `x.id`, and must give exactly our rows.
 
 ## What it found
 

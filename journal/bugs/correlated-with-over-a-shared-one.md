@@ -7,7 +7,8 @@
 **Cause.** A fault of PostgreSQL 15.18 and 18.6. `EXPLAIN ANALYZE` shows that the `InitPlan` for `(SELECT x.id)` runs once for seven outer rows.
 With `x.id` in its place, or without the `WITH`, PostgreSQL gives our four rows. Asked for the row with id 3 alone, it keeps that row, which it dropped among the others.
 
-**Fix.** None in the product. The comparison of generated queries asks PostgreSQL again without such subqueries, and counts the query apart if it then gives exactly our rows.
+**Fix.** None in the product. The comparison of generated queries counts a query apart if `EXPLAIN ANALYZE` shows such an `InitPlan` running less often than a step around it, and PostgreSQL gives exactly our rows without such subqueries.
+At first it did not look at the plan, and so would have excused us where `(SELECT x.col)` rightly changes the answer, as by keeping a null from being folded. `JudgeTest` holds both cases.
 `sharing.grammar` draws `WITH` queries within and around correlated subqueries. Its first 19,000 queries showed the fault once more, and no other difference.
 
 **Test.** `DifferentialTest.aCorrelatedWithOverASharedOneGivesTheRightRows` replaces the known bug's test, which demanded PostgreSQL's wrong count. It asks us the same query, and demands the four rows by their ids, and as PostgreSQL gives them for `x.id`.

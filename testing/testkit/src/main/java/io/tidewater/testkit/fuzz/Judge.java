@@ -22,9 +22,6 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
     /** Version 15 returns rows that fail HAVING when two grouping sets name one column of a subquery under two names. */
     private static final Pattern KNOWN_FAULT = Pattern.compile("(GROUPING SETS|ROLLUP|CUBE) \\([ab(), ]+ HAVING [ab] ");
 
-    /** Versions 15 and 18 can compute such a subquery for the first outer row only, if its test moves into another subquery. */
-    private static final Pattern BARE_COLUMN = Pattern.compile("(?<!ANY |ALL |IN |EXISTS )\\(SELECT (\\w+\\.\\w+)\\)");
-
     private static final Set<String> REFUSALS = Set.of("0A000", "54000", "54001");
     private static final String TIMEOUT = "57014";
     private static final Pattern LITERAL_OR_MARK = Pattern.compile("(\\$?)'((?:[^']|'')*)'|\\?");
@@ -49,22 +46,23 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
                     ? Verdict.of(Outcome.ONE_SKIPPED_AN_ERROR, "Tidewater skipped " + failure.sqlState())
                     : new Verdict(Outcome.DIFFERENT, "answered despite " + failure.sqlState(), failure.message());
         }
-        String difference = Verdicts.difference((Table) theirs, (Table) ours, probe.isOrdered(), 0);
-        if (!difference.isEmpty()
-                && KNOWN_FAULT.matcher(query.text()).find()
-                && agree(laterPostgres.apply(probe), (Table) ours, probe)) {
+        return judgeRows(query.text(), (Table) theirs, (Table) ours);
+    }
+
+    Verdict judgeRows(String sql, Table theirs, Table ours) {
+        Probe probe = probe(sql);
+        String difference = Verdicts.difference(theirs, ours, probe.isOrdered(), 0);
+        if (difference.isEmpty()) {
+            return Verdict.of(Outcome.EQUAL, "");
+        } else if (!theirs.columns().equals(ours.columns())) {
+            return new Verdict(Outcome.DIFFERENT, "other columns", difference);
+        } else if (KNOWN_FAULT.matcher(sql).find() && agree(laterPostgres.apply(probe), ours, probe)) {
             return new Verdict(Outcome.MENDED_IN_LATER_POSTGRES, "HAVING over grouping sets", difference);
-        }
-        String plain = BARE_COLUMN.matcher(query.text()).replaceAll("($1)");
-        if (!difference.isEmpty()
-                && !plain.equals(query.text())
-                && agree(Answer.of(postgres, probe(plain)), (Table) ours, probe)) {
+        } else if (StaleOuterColumn.showsIn(postgres, sql)
+                && agree(Answer.of(postgres, probe(StaleOuterColumn.avoidedIn(sql))), ours, probe)) {
             return new Verdict(Outcome.POSTGRES_CONTRADICTS_ITSELF, "a stale outer column", difference);
         }
-        boolean sameColumns = ((Table) theirs).columns().equals(((Table) ours).columns());
-        return difference.isEmpty()
-                ? Verdict.of(Outcome.EQUAL, "")
-                : new Verdict(Outcome.DIFFERENT, sameColumns ? "other rows" : "other columns", difference);
+        return new Verdict(Outcome.DIFFERENT, "other rows", difference);
     }
 
     private static boolean agree(Answer theirs, Table ours, Probe probe) {

@@ -17,7 +17,7 @@ public record Verdict(Outcome outcome, String cause, String detail) {
         ONE_SKIPPED_AN_ERROR,
         /** A known fault of PostgreSQL 15, where version 18 gives exactly Tidewater's answer. */
         MENDED_IN_LATER_POSTGRES,
-        /** PostgreSQL gives exactly Tidewater's answer for the query without subqueries that only name an outer column. */
+        /** PostgreSQL's plan kept an old value of {@code (SELECT x.col)}, and with {@code x.col} it gives exactly Tidewater's answer. */
         POSTGRES_CONTRADICTS_ITSELF,
         /** PostgreSQL ran out of time, so nothing was compared. */
         TOO_SLOW,
