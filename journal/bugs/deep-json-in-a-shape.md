@@ -13,4 +13,4 @@ Within one of DuckDB's calls an overflow was caught, but the client got `22023`.
 
 **Cost.** Such a statement is scanned each time.
 
-**Tried to break it.** On a cluster, the node outlived four such statements. For the deep row itself, `>` and `@>` were answered, `jsonb_strip_nulls` got `22P02` from the limit of 1,000 levels on JSON that is read, and `jsonb_pretty` had not ended after two minutes.
+**Tried to break it.** On a cluster, the node outlived four such statements. For the deep row itself, `>` and `@>` were answered, `jsonb_strip_nulls` [got `22P02`](deep-json-was-called-invalid.md) from the limit of 1,000 levels on JSON that is read, and `jsonb_pretty` had not ended after two minutes.

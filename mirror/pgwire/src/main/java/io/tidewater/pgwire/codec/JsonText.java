@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.tidewater.base.Work;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.Datum;
@@ -22,11 +23,13 @@ import java.util.TreeMap;
 
 /** Checks json, and brings jsonb into the form in which PostgreSQL prints it. */
 final class JsonText {
+    private static final int MAX_DEPTH = 1000;
+
     private static final JsonFactory PARSERS = JsonFactory.builder()
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(1000)
+                    .maxNestingDepth(MAX_DEPTH)
                     .maxStringLength(Integer.MAX_VALUE)
                     .maxNameLength(Integer.MAX_VALUE)
                     .maxNumberLength(Integer.MAX_VALUE)
@@ -55,6 +58,8 @@ final class JsonText {
             if (parser.nextToken() != null) {
                 throw Strings.invalid(PgType.JSON, bytes, from, to);
             }
+        } catch (StreamConstraintsException e) {
+            throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "JSON may nest " + MAX_DEPTH + " levels deep", e);
         } catch (IOException e) {
             throw Strings.invalid(PgType.JSON, bytes, from, to)
                     .withDetail(
