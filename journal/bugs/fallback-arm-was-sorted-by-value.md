@@ -14,8 +14,14 @@
 
 **Cost.** A correlated limit over `UNION ALL` sorts its rows.
 
-**Not covered.** The arms still have no order in an aggregate that is not copied, or when they come through another `WITH` query that is itself shared. The manual promises none.
+**Not covered.** The arms still have no order in an aggregate that is not copied. The manual promises none.
 
-**A second try to break it** found that within an arm that is a `VALUES` list or a set, a copied subquery took the least value and not the first. An arm that reads the outer row now keeps its order: `DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm`.
+**A second try to break it** found two gaps, and a model that mended them found a third.
 
-**Still open.** A union in a shared `WITH` can give its second arm, as in 0.3.0, since `Arms` stops at shared tables. `aCorrelatedLimitTakesTheArmsOfAMaterializedUnionInTurn` is marked as a known bug. By reading, an arm that reads no outer row still loses its order.
+| gap | remedy |
+|---|---|
+| Within an arm that is a `VALUES` list or a set, a copied subquery took the least value and not the first. | Every arm passes on its order. A first try did so only for arms that read the outer row. |
+| A union in a `WITH` query that is shared or volatile could give its second arm, as in 0.3.0. `Arms` wrote a `WITH` query out at its reader, which it could not do for those. | The `WITH` query itself gets the arms' numbers as further columns, once for all readers. |
+| A limit that is no constant, such as a parameter, becomes a test of `row_number`, which had no order. | That number follows the arms. |
+
+`DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm` and `aCorrelatedLimitTakesTheArmsOfASharedUnionInTurn` had twelve cases that failed before. The generator's `arms_query` draws such limits, and its first 6,000 queries gave no difference.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -305,7 +304,22 @@ class DifferentialTest {
                 "nullif((SELECT x FROM (VALUES (99), (p.id)) v(x) UNION ALL SELECT 0 LIMIT 1), -7)",
                 "nullif((SELECT x FROM unnest(ARRAY[99, p.id]) x UNION ALL SELECT 0 LIMIT 1), -7)",
                 "(SELECT unnest(ARRAY[99, p.id]) UNION ALL SELECT 0 LIMIT 1 OFFSET 1)",
-                "(WITH w AS (SELECT unnest(ARRAY[9, p.id, 0]) AS e UNION ALL SELECT -1 LIMIT 1) SELECT a.e + b.e FROM w a, w b)"
+                "(WITH w AS (SELECT unnest(ARRAY[9, p.id, 0]) AS e UNION ALL SELECT -1 LIMIT 1) SELECT a.e + b.e FROM w a, w b)",
+                "nullif((SELECT x FROM (VALUES (99), (1)) v(x) UNION ALL SELECT p.id LIMIT 1), -7)",
+                "nullif((VALUES (99), (1) UNION ALL SELECT p.id LIMIT 1), -7)",
+                "nullif((SELECT unnest(ARRAY[99, 1]) UNION ALL SELECT p.id LIMIT 1), -7)",
+                "nullif((SELECT x FROM generate_series(9, 1, -1) x UNION ALL SELECT p.id LIMIT 1), -7)",
+                "nullif((SELECT generate_series(9, 1, -1) UNION ALL SELECT p.id LIMIT 1), -7)",
+                "nullif(((SELECT unnest(ARRAY[99, 1, 0]) LIMIT 2) UNION ALL SELECT p.id LIMIT 1), -7)",
+                "nullif(((SELECT unnest(ARRAY[99, p.id, 0]) LIMIT 2) UNION ALL SELECT 0 LIMIT 1), -7)",
+                "nullif((SELECT unnest(ARRAY[99, p.id, 0]) LIMIT 1), -7)",
+                "nullif((SELECT id FROM (SELECT id FROM pairs ORDER BY id DESC) s UNION ALL SELECT p.id LIMIT 1), -7)",
+                "((SELECT id FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5 LIMIT least(p.id, 1))",
+                "((SELECT id FROM pairs ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5 LIMIT least(p.id, 1))",
+                "(WITH w AS MATERIALIZED ((SELECT id AS x FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5) SELECT x FROM w LIMIT 1)",
+                "(WITH w AS (SELECT p.id AS x UNION ALL SELECT -5) SELECT (SELECT count(*) FROM w) + (SELECT x FROM w LIMIT 1) + x FROM w LIMIT 1)",
+                "nullif((WITH w AS MATERIALIZED (VALUES (99), (1) UNION ALL SELECT 0) SELECT x FROM w v(x) WHERE x <> -p.id LIMIT 1), -7)",
+                "nullif((WITH w AS (SELECT 99 AS x WHERE random() < 2 UNION ALL SELECT 0) SELECT x FROM w WHERE x <> -p.id LIMIT 1), -7)"
             })
     void aCorrelatedLimitTakesTheFirstRowOfTheFirstArm(String value) {
         var query = Probe.of("SELECT id, %s AS v FROM pairs p ORDER BY id".formatted(value));
@@ -315,15 +329,15 @@ class DifferentialTest {
                 .isEqualTo(Answer.of(postgres, query));
     }
 
-    @Test
-    @KnownBug(
-            value = "The arms of a materialized union are mixed",
-            failsWith = "the first arm's first row",
-            intermittent = true)
-    void aCorrelatedLimitTakesTheArmsOfAMaterializedUnionInTurn() {
-        aCorrelatedLimitTakesTheFirstRowOfTheFirstArm("""
-                (WITH w AS MATERIALIZED ((SELECT id AS x FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5)
-                 SELECT x FROM w LIMIT 1)""");
+    @ParameterizedTest
+    @ValueSource(strings = {"", "MATERIALIZED"})
+    void aCorrelatedLimitTakesTheArmsOfASharedUnionInTurn(String materialized) {
+        var query = Probe.of("""
+                WITH w AS %s (SELECT id AS k, id * 10 AS x FROM pairs UNION ALL SELECT id, 1 FROM pairs), v AS MATERIALIZED (TABLE w)
+                SELECT (SELECT x FROM w WHERE k = p.id LIMIT 1), nullif((SELECT x FROM v WHERE k = p.id LIMIT 1), -7), (SELECT count(*) FROM w)
+                FROM pairs p ORDER BY id""".formatted(materialized));
+
+        assertThat(mirror.answer(query, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, query));
     }
 
     /** PostgreSQL computes {@code (SELECT x.id)} here for the first row only, so it is asked with {@code x.id}. */
@@ -372,10 +386,21 @@ class DifferentialTest {
                 "(SELECT ROW(id, id + 0) FROM crowd WHERE a = x LIMIT 1)::text ~ '^.(\\d+),\\1.$'",
                 "(SELECT ROW(id, id + 0) FROM (SELECT id, row_number() OVER (ORDER BY b) AS n FROM crowd) s WHERE n = 70000)::text ~ '^.(\\d+),\\1.$'",
                 "(SELECT ROW(array_agg(id), array_agg(id + 0)) FROM crowd WHERE a = x AND id % 100 < 4)::text ~ '^.(\"[^\"]*\"),\\1.$'",
-                "CASE (SELECT id / 4 % 5 FROM crowd WHERE a = x LIMIT 1) WHEN 0 THEN true WHEN 1 THEN true WHEN 2 THEN true WHEN 3 THEN true WHEN 4 THEN true END"
+                "CASE (SELECT id / 4 % 5 FROM crowd WHERE a = x LIMIT 1) WHEN 0 THEN true WHEN 1 THEN true WHEN 2 THEN true WHEN 3 THEN true WHEN 4 THEN true END",
+                "(SELECT ROW(sum(id / 7::float8 * (id % 3 - 1)), sum(id / 7::float8 * (id % 3 - 1))) FROM crowd WHERE a = x)::text ~ '^.(.+),\\1.$'",
+                "(SELECT ROW(avg(exp(id % 61 / 3::float8)), avg(exp(id % 61 / 3::float8))) FROM crowd)::text ~ '^.(.+),\\1.$'"
             })
     void allPartsOfASubquerysValueComeFromOneRow(String test) {
         holdsOfACrowd("SELECT " + test + " FROM generate_series(0, 3) x");
+    }
+
+    /** Whether the ones are lost beside the large terms depends on the order of the rows. */
+    @Test
+    void aSumOfFloatsIsTheSameWhereItIsTestedAndWhereItIsUsed() {
+        holdsOfACrowd("""
+                SELECT bool_and(nullif((SELECT sum(CASE id / 4 WHEN y THEN 1e17 WHEN y + 1000 THEN 1 WHEN y + 2000 THEN -1e17 END::float8)
+                                        FROM crowd WHERE a = x AND b < 7 + y), 0) IS DISTINCT FROM 0)
+                FROM generate_series(0, 3) x, generate_series(1, 10) y GROUP BY x""");
     }
 
     /** The rows are enough for several of the engine's threads, whose order differs from one run to the next. */
@@ -393,6 +418,19 @@ class DifferentialTest {
         var ours = (Answer.Table) mirror.answer(Probe.of(query.replace("crowd", crowd)), ZoneOffset.UTC);
 
         assertThat(ours.rows()).map(List::getFirst).containsExactly("t", "t", "t", "t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"json", "jsonb"})
+    void jsonThatIsTooDeepIsNotCalledInvalid(String type) {
+        String query = "SELECT (repeat('[', %1$d) || repeat(']', %1$d))::" + type;
+        var deepest = Probe.of(query.formatted(1000));
+
+        assertThat(mirror.answer(deepest, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, deepest));
+        assertThat(mirror.answer(Probe.of(query.formatted(1001)), ZoneOffset.UTC))
+                .isInstanceOfSatisfying(
+                        Answer.Failure.class,
+                        failure -> assertThat(failure.sqlState()).isEqualTo("54001"));
     }
 
     @Test

@@ -66,7 +66,7 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
     /** For an arm of a UNION ALL, whose rows a correlated limit takes in their usual order. */
     Rows asArm(Functions functions) {
         Plan.Arrangement own = select.arrangement();
-        return own.isCut() || !own.distinctOn().isEmpty() || !project(values()).isCorrelated()
+        return own.isCut() || !own.distinctOn().isEmpty()
                 ? this
                 : new Rows(select.arranged(own.usually(withSets(functions).keys())), columns, sequence);
     }

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.render;
 
+import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
@@ -9,8 +10,9 @@ import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Query.SetOperator;
 import io.tidewater.dialect.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -20,13 +22,39 @@ import java.util.stream.Stream;
  * @param order by arm, and then by the arm's own order. It is empty if the rows come from no UNION ALL.
  */
 record Arms(Plan rows, List<SortKey> order) {
+    /** A correlated limit that is no constant becomes a test of this number. */
+    private static final Expr PLACE = Aggregate.numbering("row_number", List.of());
+
+    /** Numbers the arms within common tables, once for all their readers. */
+    static final class Tables {
+        private final Map<CommonTable, Arms> numbered = new HashMap<>();
+
+        Arms of(CommonTable table) {
+            Arms arms = numbered.get(table);
+            if (arms == null) {
+                arms = Arms.of(table.plan(), this);
+                numbered.put(table, arms);
+            }
+            return arms;
+        }
+
+        /** With the slots that its readers have asked for so far, after its own. */
+        Plan planOf(CommonTable table) {
+            Arms arms = numbered.get(table);
+            return arms == null ? table.plan() : arms.rows;
+        }
+    }
+
     /** The engine mixes the arms when it flattens a correlated limit, and numbers all rows anyway. */
-    static Plan.Select inTurn(Plan.Select select) {
+    static Plan.Select inTurn(Plan.Select select, boolean withinCorrelated, Tables tables) {
         Plan.Arrangement cut = select.arrangement();
+        if (withinCorrelated && select.outputs().stream().map(Projection::value).anyMatch(PLACE::equals)) {
+            select = placed(select, of(select.from(), tables));
+        }
         if (!cut.isCut() || !cut.order().isEmpty() || select.outputs().isEmpty() || !select.isCorrelated()) {
             return select;
         }
-        Arms arms = of(select.from());
+        Arms arms = of(select.from(), tables);
         return arms.order.isEmpty()
                 ? select
                 : select.reading(arms.rows)
@@ -34,32 +62,35 @@ record Arms(Plan rows, List<SortKey> order) {
                                 cut.distinctOn(), concat(cut.usual(), arms.order), cut.limit(), cut.offset()));
     }
 
-    static Arms of(Plan plan) {
+    private static Plan.Select placed(Plan.Select select, Arms from) {
+        Expr place = Aggregate.numbering("row_number", from.order);
+        return select.reading(from.rows)
+                .projecting(select.outputs().stream()
+                        .map(output -> output.value().equals(PLACE) ? new Projection(output.slot(), place) : output)
+                        .toList());
+    }
+
+    static Arms of(Plan plan, Tables tables) {
         Arms arms = switch (plan) {
-            case Plan.Combination union when union.operator() == SetOperator.UNION && union.all() -> numbered(union);
-            case Plan.Select select -> through(select);
+            case Plan.Combination union
+            when union.operator() == SetOperator.UNION && union.all() -> numbered(union, tables);
+            case Plan.Select select -> through(select, tables);
             case Plan.Join join -> {
-                Arms left = of(join.left());
-                Arms right = of(join.right());
+                Arms left = of(join.left(), tables);
+                Arms right = of(join.right(), tables);
                 yield new Arms(
                         new Plan.Join(join.type(), left.rows, right.rows, join.on()), concat(left.order, right.order));
             }
-            case Plan.Reference(CommonTable table, List<Slot> slots)
-            when !table.isShared() && !table.isRecursive() && !table.plan().isVolatile() ->
-                through(Plan.Select.of(
-                        table.plan(),
-                        List.of(),
-                        IntStream.range(0, slots.size())
-                                .mapToObj(i -> new Projection(
-                                        slots.get(i), table.plan().slots().get(i)))
-                                .toList()));
+            case Plan.Reference reference
+            when !reference.table().isRecursive() ->
+                tables.of(reference.table()).readBy(reference);
             default -> new Arms(plan, List.of());
         };
         return arms.order.isEmpty() ? new Arms(plan, List.of()) : arms;
     }
 
-    private static Arms through(Plan.Select select) {
-        Arms from = of(select.from());
+    private static Arms through(Plan.Select select, Tables tables) {
+        Arms from = of(select.from(), tables);
         if (from.order.isEmpty()) {
             return new Arms(select, List.of());
         }
@@ -68,10 +99,10 @@ record Arms(Plan rows, List<SortKey> order) {
         return new Arms(from.under(select, keys), order);
     }
 
-    private static Arms numbered(Plan.Combination union) {
+    private static Arms numbered(Plan.Combination union, Tables tables) {
         var number = new Slot(SqlType.INT4);
-        Arms left = of(union.left().from());
-        Arms right = of(union.right().from());
+        Arms left = of(union.left().from(), tables);
+        Arms right = of(union.right().from(), tables);
         List<Projection> leftKeys = new ArrayList<>();
         List<Projection> rightKeys = new ArrayList<>();
         List<SortKey> order = concat(
@@ -86,6 +117,19 @@ record Arms(Plan rows, List<SortKey> order) {
                         left.under(union.left(), concat(first, nulls(rightKeys))),
                         right.under(union.right(), concat(second, rightKeys))),
                 order);
+    }
+
+    /** These rows of a common table, in the slots of a reader. */
+    private Arms readBy(Plan.Reference reference) {
+        List<Slot> own = rows.slots();
+        List<Slot> slots = concat(
+                reference.slots(),
+                own.stream()
+                        .skip(reference.slots().size())
+                        .map(slot -> Slot.holding(slot.type(), List.of(slot)))
+                        .toList());
+        return new Arms(
+                new Plan.Reference(reference.table(), slots), SortKey.map(order, key -> slots.get(own.indexOf(key))));
     }
 
     /** The order of a select from these rows, by new outputs that are added to {@code keys}. */

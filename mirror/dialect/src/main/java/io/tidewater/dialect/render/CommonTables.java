@@ -35,6 +35,7 @@ final class CommonTables {
     private static final int MAX_DEPTH = 18;
 
     private final PlanWriter plans;
+    private final Arms.Tables arms;
     private final Map<CommonTable, String> names = new HashMap<>();
 
     /** The recursive tables that are being written. */
@@ -60,8 +61,9 @@ final class CommonTables {
     private int depth;
     private int partings;
 
-    CommonTables(PlanWriter plans) {
+    CommonTables(PlanWriter plans, Arms.Tables arms) {
         this.plans = plans;
+        this.arms = arms;
     }
 
     /** Call this before a select is written. A sole reader within a further subquery would compute its table for each row. */
@@ -95,7 +97,9 @@ final class CommonTables {
         } else if (table.plan().isVolatile()) {
             throw PgException.unsupported("a volatile function in a WITH query that reads an outer row");
         } else if (!table.isRecursive()) {
-            return "(" + copy(table.isShared() && !readOnce.contains(table), () -> plans.query(table.plan())) + ")";
+            // A later reader may ask for the arms' numbers, and all copies must come from one plan.
+            Plan rows = table.isShared() ? arms.of(table).rows() : arms.planOf(table);
+            return "(" + copy(table.isShared() && !readOnce.contains(table), () -> plans.query(rows)) + ")";
         }
         // The recursion is among the tables that it reads, and the others that read an outer row are written within it.
         table.plan().commonTables().stream()
@@ -251,8 +255,8 @@ final class CommonTables {
             boolean once = table.references() > 1
                     || readByCopies.contains(table)
                     || table.plan().isVolatile();
-            return name(table) + (once ? " AS MATERIALIZED (" : " AS NOT MATERIALIZED (") + plans.query(table.plan())
-                    + ")";
+            return name(table) + (once ? " AS MATERIALIZED (" : " AS NOT MATERIALIZED (")
+                    + plans.query(arms.planOf(table)) + ")";
         }
         table.plan().slots().forEach(plans::use);
         recurring.add(table);

@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
 public final class PlanWriter {
     private final ExpressionWriter expressions = new ExpressionWriter(this);
     private final Map<Slot, String> used = new HashMap<>();
-    private final CommonTables commonTables = new CommonTables(this);
+    private final Arms.Tables arms = new Arms.Tables();
+    private final CommonTables commonTables = new CommonTables(this, arms);
     private final List<Plan.Scan> scans = new ArrayList<>();
     private final RepeatedSubqueries subqueries = new RepeatedSubqueries();
     private final OuterValues outerValues = new OuterValues();
@@ -171,12 +172,14 @@ public final class PlanWriter {
                         .filter(_ -> !outerValues.isWithinCorrelated() && commonTables.canRunInRounds(select))
                         .flatMap(recursion -> stopping(select, recursion))
                         .orElseGet(() -> select(Partitions.keptApart(
-                                commonTables.isInCopy() ? Ties.broken(select) : Arms.inTurn(select))));
+                                commonTables.isInCopy()
+                                        ? Ties.broken(select, arms)
+                                        : Arms.inTurn(select, outerValues.isWithinCorrelated(), arms))));
             case Plan.Grouping grouping ->
                 commonTables.deeper(
                         grouping,
                         outerValues.isWithinCorrelated(),
-                        () -> withTotals(commonTables.isInCopy() ? Ties.broken(grouping) : grouping));
+                        () -> withTotals(commonTables.isInCopy() ? Ties.broken(grouping, arms) : grouping));
             case Plan.Combination combination -> combination(combination);
             case Plan.Values values -> values(values);
             case Plan.Reference reference -> reference(reference);
@@ -310,8 +313,8 @@ public final class PlanWriter {
     }
 
     private String reference(Plan.Reference reference) {
-        List<Slot> sources = reference.table().plan().slots();
-        String columns = projections(IntStream.range(0, sources.size())
+        List<Slot> sources = arms.planOf(reference.table()).slots();
+        String columns = projections(IntStream.range(0, reference.slots().size())
                 .mapToObj(i -> new Projection(reference.slots().get(i), sources.get(i)))
                 .filter(each -> used.containsKey(each.slot()))
                 .toList());

@@ -52,7 +52,7 @@ final class Ties {
         };
     }
 
-    /** Whether two runs could differ by more than the rounding or spelling of a value. */
+    /** Whether two runs could differ by more than the spelling of a value. */
     static boolean canShowIn(Plan query) {
         List<Plan> steps = new ArrayList<>();
         query.walk(steps::add);
@@ -70,14 +70,20 @@ final class Ties {
 
     private static boolean showsOrder(Expr value) {
         return value instanceof Aggregate call
-                && (call.isWindowed() ? !RANKING.contains(call.function()) : COLLECTING.contains(call.function()));
+                && (call.isWindowed()
+                        ? !RANKING.contains(call.function())
+                        : COLLECTING.contains(call.function()) || sumsFloats(call));
     }
 
-    static Plan.Select broken(Plan.Select select) {
+    private static boolean sumsFloats(Aggregate call) {
+        return call.function().equals("sum") && call.type().kind().isFloat();
+    }
+
+    static Plan.Select broken(Plan.Select select, Arms.Tables tables) {
         Plan.Arrangement cut = select.arrangement();
         boolean sorts = chooses(cut) && !isOneStream(select);
         Arms arms = sorts || select.expressions().stream().anyMatch(each -> each.contains(Aggregate.class::isInstance))
-                ? Arms.of(select.from())
+                ? Arms.of(select.from(), tables)
                 : new Arms(select.from(), List.of());
         var ties = new Ties(
                 select.from(),
@@ -99,8 +105,8 @@ final class Ties {
     }
 
     /** All its aggregates take the rows in one order, so that the lists which they collect still match. */
-    static Plan.Grouping broken(Plan.Grouping grouping) {
-        Arms arms = Arms.of(grouping.from());
+    static Plan.Grouping broken(Plan.Grouping grouping, Arms.Tables tables) {
+        Arms arms = Arms.of(grouping.from(), tables);
         var ties = new Ties(
                 grouping.from(), arms.order(), values(grouping.aggregates()).toList());
         return new Plan.Grouping(
@@ -154,8 +160,7 @@ final class Ties {
             // Equal texts are the same.
             case "arg_min", "arg_max" ->
                 !call.type().is(Kind.TEXT) && !call.type().is(Kind.BYTEA);
-            case "sum" -> call.type().kind().isFloat();
-            default -> COLLECTING.contains(call.function());
+            default -> COLLECTING.contains(call.function()) || sumsFloats(call);
         };
     }
 

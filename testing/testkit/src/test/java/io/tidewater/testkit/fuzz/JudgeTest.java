@@ -33,6 +33,8 @@ class JudgeTest {
         String sql = query.formatted("(SELECT " + column + ")");
         var theirs = (Table) Answer.of(postgres, Probe.of(sql));
         var ours = (Table) Answer.of(postgres, Probe.of(query.formatted(column)));
-        return new Judge(postgres, postgres, _ -> theirs).judgeRows(sql, theirs, ours).outcome();
+        return new Judge(postgres, postgres, _ -> theirs)
+                .judgeRows(sql, theirs, ours)
+                .outcome();
     }
 }
