@@ -4,9 +4,11 @@ import static io.tidewater.testkit.Eventually.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.base.Role;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +18,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.util.AutoCloseableReadWriteLock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -194,6 +202,47 @@ class RecoveryTest {
             TestNodes.flipBit(group.files(0, "log_").getFirst(), 5000);
             Files.writeString(group.files(1, "words").getFirst(), "damaged");
             group.startAll();
+        }
+    }
+
+    /** A wiped follower's answer can arrive between the sender's decision against a snapshot and its next request. */
+    @Test
+    @Timeout(120)
+    void aLeaderThatIsAskedForAPurgedEntryDoesNotTakeItsLogForDamaged() throws Exception {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            group.writeUntilPurged(-1);
+            group.awaitAgreement();
+            Replica leader;
+            RatisRun run;
+            do {
+                leader = group.replicas[group.leader()];
+                run = leader.run();
+            } while (!findsNothingToSendFromTheFirstEntry(run));
+
+            group.write(1);
+            group.awaitAgreement();
+            assertThat(leader.run()).isSameAs(run);
+        }
+    }
+
+    /** False if the lead has moved, or a heartbeat was due. */
+    private static boolean findsNothingToSendFromTheFirstEntry(RatisRun run) throws Exception {
+        Object role = RatisShutdown.field(run.division(), "role");
+        Object leader = ((AtomicReference<?>) RatisShutdown.field(role, "leaderState")).get();
+        if (leader == null
+                || !(Iterables.getFirst((Iterable<?>) RatisShutdown.field(leader, "senders"), null)
+                        instanceof LogAppender sender)) {
+            return false;
+        }
+        Field lock = GrpcLogAppender.class.getDeclaredField("lock");
+        lock.setAccessible(true);
+        try (var _ = ((AutoCloseableReadWriteLock) lock.get(sender)).writeLock(null, _ -> {})) {
+            long next = sender.getFollower().getNextIndex();
+            sender.getFollower().setNextIndex(0);
+            AppendEntriesRequestProto request = sender.newAppendEntriesRequest(0, false);
+            sender.getFollower().setNextIndex(next);
+            return request == null;
         }
     }
 
