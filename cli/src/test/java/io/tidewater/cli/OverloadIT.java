@@ -60,6 +60,12 @@ class OverloadIT {
     }
 
     @Test
+    @KnownBug(value = "Statements can time out under caches of 1 MB", failsWith = LATE, intermittent = true)
+    void scansLargerThanTheCachesEndInTime() {
+        assertThat(scanWith(4)).as(LATE).isEmpty();
+    }
+
+    @Test
     @KnownBug(value = "An overloaded query node can fall behind", failsWith = LATE, intermittent = true)
     void anOverloadedNodeFollowsTheLog() throws SQLException {
         CompletableFuture<Set<String>> load =
