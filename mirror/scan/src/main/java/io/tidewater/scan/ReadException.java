@@ -3,7 +3,7 @@ package io.tidewater.scan;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +18,8 @@ public final class ReadException extends RuntimeException {
         INCOMPLETE("55000"),
         /** The read outlasted the retention of replaced files. */
         EXPIRED("72000"),
+        /** The node had missed that files were replaced, so a read can lose them before its time is up. */
+        OVERTAKEN("57P03"),
         /** A stored file fails its checksum, or the store has lost it. */
         DAMAGED("XX001");
 
@@ -46,20 +48,21 @@ public final class ReadException extends RuntimeException {
     /**
      * Runs work that reads files, and says what its failure means for the read.
      *
-     * @param isInUse whether the mirror still names an object, so that cleanup cannot have removed it
+     * @param whyMissing {@link Reason#DAMAGED} for an object that cleanup cannot have removed, or else {@link Reason#EXPIRED} or
+     *     {@link Reason#OVERTAKEN}
      */
-    public static <T> T translating(Predicate<String> isInUse, Supplier<T> work) {
+    public static <T> T translating(Function<String, Reason> whyMissing, Supplier<T> work) {
         try {
             return work.get();
         } catch (MissingFileException e) {
-            if (isInUse.test(e.object())) {
-                throw new ReadException(
-                        Reason.DAMAGED, "the store has lost a file that this read needs. " + e.getMessage(), e);
-            }
-            throw new ReadException(
-                    Reason.EXPIRED,
-                    "snapshot too old: a file that it needs has been replaced and removed. " + e.getMessage(),
-                    e);
+            Reason reason = whyMissing.apply(e.object());
+            String meaning = switch (reason) {
+                case DAMAGED -> "the store has lost a file that this read needs. ";
+                case OVERTAKEN ->
+                    "this query node had fallen behind, and a file that the read needs has been replaced. Run it again. ";
+                default -> "snapshot too old: a file that it needs has been replaced and removed. ";
+            };
+            throw new ReadException(reason, meaning + e.getMessage(), e);
         } catch (CorruptDataException e) {
             throw new ReadException(Reason.DAMAGED, "a stored file is damaged. " + e.getMessage(), e);
         } catch (StoreException e) {
@@ -69,5 +72,10 @@ public final class ReadException extends RuntimeException {
 
     public Reason reason() {
         return reason;
+    }
+
+    /** Whether the snapshot's files are past keeping, so that only a newer one can be read. */
+    public boolean isAfterCleanup() {
+        return reason == Reason.EXPIRED || reason == Reason.OVERTAKEN;
     }
 }

@@ -14,6 +14,7 @@ import io.tidewater.query.follow.HeadCheck.Finding;
 import io.tidewater.query.follow.HeadCheck.NoAnswerException;
 import io.tidewater.query.follow.HeadCheck.Patience;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException.Reason;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.snapshot.History;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
@@ -78,14 +79,25 @@ final class Follower {
     /** When peers last brought an entry although the store had long been silent. */
     private volatile @Nullable Long outpacedNanos;
 
-    Follower(Environment environment, ObjectStore store, UUID mirror, FollowerOptions options) {
+    /** When {@code live} last left a version for which {@link #hasOldVersion} held. */
+    private volatile @Nullable Long leftOldVersionNanos;
+
+    /** @param servesOldVersions whether a read may begin although {@link #leaveOldVersion} has failed */
+    Follower(
+            Environment environment,
+            ObjectStore store,
+            UUID mirror,
+            FollowerOptions options,
+            boolean servesOldVersions) {
         this.environment = environment;
         this.store = store;
         this.mirror = mirror;
         retention = options.retention();
         this.options = options;
         storage = new Storage(store, environment, options.memoryBytes(), options.diskBytes(), options.cacheDirectory());
-        storage.askAboutMissing(this::isInUse);
+        storage.askAboutMissing(object -> isInUse(object)
+                ? Reason.DAMAGED
+                : servesOldVersions && hadOldVersionWithinRetention() ? Reason.OVERTAKEN : Reason.EXPIRED);
     }
 
     Storage storage() {
@@ -241,6 +253,7 @@ final class Follower {
             LOG.warn(
                     "Loading both logs again, because {}.",
                     old.timeline.lostBecause().orElseThrow());
+            noteLeaving(old.timeline);
             loaded = null;
             old.timeline.caches().release();
         }
@@ -290,7 +303,7 @@ final class Follower {
                     now.preparation.warmVersion(version, limit);
                 }
             } finally {
-                timeline.adopt(version, foundNanos);
+                adopt(timeline, version, foundNanos);
             }
         });
         now.preparation.warmNewTables(limit.dividedBy(2));
@@ -352,8 +365,29 @@ final class Follower {
     void leaveOldVersion(Timeline timeline, Patience patience) {
         if (hasOldVersion(timeline)) {
             long foundNanos = environment.nanoTime();
-            newestVersion(timeline, patience).ifPresent(version -> timeline.adopt(version, foundNanos));
+            newestVersion(timeline, patience).ifPresent(version -> adopt(timeline, version, foundNanos));
         }
+    }
+
+    private void adopt(Timeline timeline, MirrorState version, long foundNanos) {
+        noteLeaving(timeline);
+        timeline.adopt(version, foundNanos);
+    }
+
+    private void noteLeaving(Timeline timeline) {
+        if (hasOldVersion(timeline)) {
+            leftOldVersionNanos = environment.nanoTime();
+        }
+    }
+
+    /** If so, a read that still has time left may have begun on files that cleanup does not keep for that long. */
+    private boolean hadOldVersionWithinRetention() {
+        Loaded last = loaded;
+        if (last != null && hasOldVersion(last.timeline)) {
+            return true;
+        }
+        Long left = leftOldVersionNanos;
+        return left != null && environment.nanoTime() - left <= retention.toNanos();
     }
 
     /** The head of the version log, confirmed, with the metalog read far enough to adopt it. */

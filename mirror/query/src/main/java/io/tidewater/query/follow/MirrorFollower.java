@@ -90,7 +90,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             FollowerOptions options,
             Optional<Peering> peering) {
         this.environment = environment;
-        follower = new Follower(environment, store, mirror, options);
+        follower = new Follower(environment, store, mirror, options, peering.isPresent());
         reads = new ProvenReads(follower, environment, options);
         agreeing = peering.map(given -> {
             var log = new MembershipLog(store, environment);

@@ -140,8 +140,7 @@ final class Upkeep implements Allowance {
                     follow(built.get().keeper(), built.get().at());
                 } catch (RebuildException | ReadException e) {
                     // One that has lagged beyond the retention can go on from the checkpoint of a node that has not.
-                    if (e instanceof ReadException read
-                            && (checkpoints == null || read.reason() != ReadException.Reason.EXPIRED)) {
+                    if (e instanceof ReadException read && (checkpoints == null || !read.isAfterCleanup())) {
                         throw e;
                     }
                     publish(TreePMap.empty());

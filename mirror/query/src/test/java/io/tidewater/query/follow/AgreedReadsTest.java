@@ -13,6 +13,14 @@ import io.tidewater.query.agree.Peers;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ReadException.Reason;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.ColumnType.Kind;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.SeededEnvironment;
@@ -24,9 +32,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AgreedReadsTest {
     private static final Duration RETENTION = Duration.ofMinutes(15);
+    private static final int TABLE = 1;
+    private static final int KEY = 1;
+    private static final ScanRequest ALL = ScanRequest.of(TABLE, List.of(KEY), Filter.TRUE);
+    private static final String FIRST_CHANGES = "files/1";
 
     private final SeededEnvironment environment = new SeededEnvironment(1);
     private final WrittenMirror written = new WrittenMirror(environment);
@@ -182,6 +196,55 @@ class AgreedReadsTest {
                 new ReadOptions(Position.ZERO, Duration.ofSeconds(30), false, Cancellation.NONE));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShortReadAfterALongCutIsNotTooOldThoughItsFilesAreGone(boolean nodeCatchesUpMeanwhile) {
+        MirrorFollower node = start("a", true);
+        insertWithoutWarming(node);
+        refuseAll();
+        written.compact();
+        environment.sleep(RETENTION.multipliedBy(2));
+        written.store.delete(FIRST_CHANGES);
+        Snapshot snapshot = Scans.read(node, Database.LIVE);
+        environment.sleep(Duration.ofSeconds(1));
+
+        store.follow((_, _) -> Fault.NONE);
+        if (nodeCatchesUpMeanwhile) {
+            node.step();
+        }
+
+        assertScanFails("57P03", snapshot);
+        assertThat(Scans.rows(Scans.read(node, Database.LIVE), ALL)).hasSize(1);
+    }
+
+    @Test
+    void aLongReadIsTooOldThoughItsNodeWasCutOff() {
+        MirrorFollower node = start("a", true);
+        insertWithoutWarming(node);
+        Snapshot snapshot = Scans.read(node, Database.LIVE);
+        written.compact();
+        environment.sleep(RETENTION.multipliedBy(2));
+        written.store.delete(FIRST_CHANGES);
+
+        assertScanFails("72000", snapshot);
+    }
+
+    @Test
+    void aCutThatEndedARetentionAgoExplainsNoMissingFile() {
+        MirrorFollower node = start("a", true);
+        environment.sleep(RETENTION.multipliedBy(2));
+        for (int minute = 0; minute <= RETENTION.toMinutes(); minute++) {
+            node.step();
+            environment.sleep(Duration.ofMinutes(1));
+        }
+        insertWithoutWarming(node);
+        Snapshot snapshot = Scans.read(node, Database.LIVE);
+        written.compact();
+        written.store.delete(FIRST_CHANGES);
+
+        assertScanFails("72000", snapshot);
+    }
+
     @Test
     void aNodeThatReachesNoMemberAnswersOnlyIfAskedTo() {
         start("a", true);
@@ -250,6 +313,16 @@ class AgreedReadsTest {
         written.publish(0);
     }
 
+    private void insertWithoutWarming(Mirror node) {
+        var key = new Column(KEY, "id", ColumnType.of(Kind.BIGINT), false);
+        written.define(new TableSchema(TABLE, 1, "public", "t", List.of(key), List.of(KEY)));
+        written.begin();
+        written.change(TABLE, "insert", Map.of(KEY, new Value.OfLong(1)));
+        written.publish(0);
+        var options = new ReadOptions(new Position(written.position()), null, false, Cancellation.NONE);
+        assertThat(node.begin(Database.LIVE, options).confirm()).isTrue();
+    }
+
     private void publishAndApply() {
         publish();
         written.compact();
@@ -278,6 +351,13 @@ class AgreedReadsTest {
         Read read = node.begin(Database.LIVE, new ReadOptions(Position.ZERO, null, true, Cancellation.NONE));
         assertThat(read.confirm()).isTrue();
         return read.snapshot().position().value();
+    }
+
+    private static void assertScanFails(String sqlState, Snapshot snapshot) {
+        assertThatThrownBy(() -> Scans.rows(snapshot, ALL))
+                .isInstanceOfSatisfying(
+                        ReadException.class,
+                        e -> assertThat(e.reason().sqlState()).isEqualTo(sqlState));
     }
 
     private static void assertFails(Reason reason, Mirror node, ReadOptions options) {

@@ -29,7 +29,7 @@ final class Reading implements Cancellation {
 
     /** Runs work that reads files, so that it can be cancelled while it waits and fails with a {@link ReadException}. */
     <T> T run(Supplier<T> work) {
-        return ReadException.translating(storage::isInUse, () -> Waits.checking(storage.environment(), this, work));
+        return ReadException.translating(storage::whyMissing, () -> Waits.checking(storage.environment(), this, work));
     }
 
     /** For fetching ahead that a statement which finds everything in the caches should not pay for. */

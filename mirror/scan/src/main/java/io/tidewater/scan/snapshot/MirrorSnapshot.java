@@ -166,7 +166,7 @@ public final class MirrorSnapshot implements Snapshot {
     public Split plan(ScanRequest request) {
         ScanRequest retained = withinFeed(request);
         return SplitPlanner.plan(
-                ReadException.translating(caches.storage()::isInUse, () -> readable(retained)), retained);
+                ReadException.translating(caches.storage()::whyMissing, () -> readable(retained)), retained);
     }
 
     private TableParts readable(ScanRequest request) {
