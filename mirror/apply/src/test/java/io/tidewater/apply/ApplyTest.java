@@ -307,6 +307,20 @@ class ApplyTest {
         assertThat(orders.actual(mirror)).isEqualTo(orders.expected());
     }
 
+    @Test
+    void mergesOfATrickleDoNotKeepItsOldestRows() {
+        Orders orders = new Orders(1, Orders.Keying.ASCENDING, 3, 5);
+        Duration retention = Duration.ofMinutes(8);
+        TestMirror mirror = mirrorOf(pagesOf(512), retention, List.of(orders));
+        long end = mirror.clock.nanoTime() + retention.toNanos() * 4 / 3;
+        while (mirror.clock.nanoTime() < end) {
+            mirror.batches.publish(List.of(), List.of(orders.next(mirror.batches, 1, 0, 1, 0)));
+            mirror.round();
+        }
+
+        assertThat(mirror.state().table(1).feed().oldestPosition().value()).isGreaterThan(2);
+    }
+
     /** Small objects hold the files of both tables, and the target tables adopt the feeds' files. */
     @Test
     void aLongFeedMovesIntoPagesUnderTrafficAndLeavesNothingBehind() {

@@ -10,11 +10,13 @@ import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,10 +84,19 @@ public final class FeedCompactor {
         // Rounds and merges leave a pair of segments each, so twice as many make a tier.
         return Tiers.stretches(
                         newest,
-                        item -> item.getValue().appliedMillis() >= since && length(item) < limits.settledBytes())
+                        item -> firstAppliedMillis(item.getValue()) >= since && length(item) < limits.settledBytes())
                 .stream()
                 .flatMap(small -> Tiers.ripe(small, FeedCompactor::length, SMALLEST_BYTES, 2 * limits.fanIn()).stream())
                 .map(items -> new Merge(table, items));
+    }
+
+    /** A merged item has the time of its newest row. The oldest was applied about as much earlier as it committed. */
+    private static long firstAppliedMillis(Feed.Item item) {
+        if (!(item.step() instanceof Segment segment)) {
+            return item.appliedMillis();
+        }
+        Lineage rows = Lineage.of(segment);
+        return item.appliedMillis() - TimeUnit.MICROSECONDS.toMillis(rows.lastCommitMicros() - rows.firstCommitMicros());
     }
 
     /** A truncation counts as large, since nothing merges across it. */
