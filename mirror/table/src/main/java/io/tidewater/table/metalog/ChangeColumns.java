@@ -51,7 +51,8 @@ public final class ChangeColumns {
         long[] nulls = Bits.allocate(defaults.size());
         for (int row = 0; row < defaults.size(); row++) {
             byte initial = operations.data()[operations.start(row)];
-            if (initial != 'i' && initial != 'u') {
+            // A column that is read from a former one has nulls of its own.
+            if ((initial != 'i' && initial != 'u') || defaults.isNull(row)) {
                 Bits.set(nulls, row);
             }
         }
