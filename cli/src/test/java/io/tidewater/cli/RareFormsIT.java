@@ -311,6 +311,41 @@ class RareFormsIT {
                 .isEqualTo("1 -12.3400 -12.3400 9.0000\n3 -12.3400 -12.3400 10.0000\n4 -12.3400 -12.3400 10.0000\n");
     }
 
+    @Test
+    void anOldNullOfTheFeedStaysOneInAWiderType() throws SQLException {
+        change("CREATE TABLE nulled (id int PRIMARY KEY); INSERT INTO nulled VALUES (1), (2)");
+        change("ALTER TABLE nulled ADD n numeric(10,2) DEFAULT 5, ADD c char(2) DEFAULT 'x'");
+        change("UPDATE nulled SET n = NULL, c = NULL WHERE id = 1; DELETE FROM nulled WHERE id = 2");
+        change("ALTER TABLE nulled ALTER n TYPE numeric(12,4), ALTER c TYPE text");
+        awaitReadable("nulled");
+
+        assertThat(rows(live, "SELECT DISTINCT format('%L %L', n, c) FROM \"nulled$changes\" WHERE _op <> 'insert'"))
+                .containsExactly("NULL NULL");
+    }
+
+    @Test
+    void aColumnThatIsHeldAsTextKeepsItsType() throws SQLException {
+        change("""
+                CREATE TABLE held (id int PRIMARY KEY, t timestamp, z timestamptz, f numeric(10,2), n numeric(10,2));
+                INSERT INTO held VALUES (1, '2020-01-01', '2020-01-01', 9.5, 9), (2, 'infinity', '0044-03-15 BC', 10, 10), (3, NULL, NULL, NULL, NULL),
+                  (4, '294276-12-31', '294276-12-30', 'NaN', 'NaN');
+                CREATE VIEW held_late AS SELECT id, t FROM held WHERE t > '2025-01-01'""");
+        assertSame("SELECT t, z FROM held WHERE id < 4 ORDER BY id", "SELECT t, z FROM held WHERE id = 1");
+        assertThatThrownBy(() -> rows(live, "SELECT t FROM held"))
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22008"));
+
+        change("DELETE FROM held WHERE id = 4; ALTER TABLE held ALTER f TYPE float8, ALTER n TYPE bigint");
+        awaitReadable("held");
+        onBoth("SET TimeZone = 'Asia/Tokyo'");
+        assertSame(
+                "SELECT * FROM held ORDER BY n",
+                "SELECT max(t), min(z), sum(f), max(n), pg_typeof(max(t)) FROM held",
+                "SELECT id FROM held WHERE t > '2025-01-01' AND z < '2000-01-01' AND n = 10 AND f > 9.5",
+                "SELECT z::date, count(*) FROM held GROUP BY 1 ORDER BY 1",
+                "TABLE held_late");
+    }
+
     private static String withIcebergFeed(String table, String script) {
         return cluster.client(TestCluster.ROOT.resolve(".tools/lake/bin/python").toString(), "-c", """
                 import os

@@ -70,10 +70,14 @@ public sealed interface Relation {
     /** @param now empty if the column has been dropped or is not mirrored */
     record BoundColumn(String then, Optional<String> now) {}
 
-    /** A column, which filters know by its {@code id}. Of one that has a {@code domain}, only the type under that is known. */
-    record Attribute(int id, String name, SqlType type, long collation, boolean domain) {
+    /**
+     * A column, which filters know by its {@code id}. Of one that has a {@code domain}, only the type under that is known.
+     *
+     * @param declared the type that queries see. It differs if the mirror holds only the text of the values.
+     */
+    record Attribute(int id, String name, SqlType type, long collation, boolean domain, SqlType declared) {
         public Attribute(int id, String name, SqlType type, long collation) {
-            this(id, name, type, collation, false);
+            this(id, name, type, collation, false, type);
         }
 
         public Attribute(int id, String name, SqlType type) {

@@ -96,7 +96,8 @@ public final class FeedCompactor {
             return item.appliedMillis();
         }
         Lineage rows = Lineage.of(segment);
-        return item.appliedMillis() - TimeUnit.MICROSECONDS.toMillis(rows.lastCommitMicros() - rows.firstCommitMicros());
+        return item.appliedMillis()
+                - TimeUnit.MICROSECONDS.toMillis(rows.lastCommitMicros() - rows.firstCommitMicros());
     }
 
     /** A truncation counts as large, since nothing merges across it. */

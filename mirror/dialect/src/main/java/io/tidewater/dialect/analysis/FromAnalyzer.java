@@ -166,8 +166,10 @@ final class FromAnalyzer {
             analysis.learn(column.type());
             slots.add(new Slot(TextForms.scanned(column.type()), Derivation.implicit(column.collation())));
             analysis.types.note(column, slots.getLast());
-            Expr value = TextForms.fromScan(functions, slots.getLast(), column.type());
-            columns.add(new NamedValue(column.name(), value, column.type().modifier()));
+            Expr value = column.type().equals(column.declared())
+                    ? TextForms.fromScan(functions, slots.getLast(), column.type())
+                    : TextForms.trusted(functions, slots.getLast(), column.declared());
+            columns.add(new NamedValue(column.name(), value, column.declared().modifier()));
             if (table.primaryKey().contains(column.id())) {
                 key.add(value);
             }

@@ -17,7 +17,7 @@ final class TypeQuestions {
 
     void note(Relation.Attribute column, Slot slot) {
         if (column.domain()) {
-            underDomains.add(column.type().scalar().plain());
+            underDomains.add(column.declared().scalar().plain());
         } else {
             plainColumns.add(slot);
         }

@@ -158,7 +158,7 @@ public final class TextForms {
     }
 
     /** Reads what PostgreSQL printed. */
-    private static Expr trusted(Functions functions, Expr text, SqlType type) {
+    public static Expr trusted(Functions functions, Expr text, SqlType type) {
         if (type.is(Kind.ARRAY)) {
             return elements(functions, text, type, element -> trusted(functions, element, type.element()));
         }

@@ -8,6 +8,7 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.GeneratedDoubts;
@@ -93,12 +94,15 @@ public record Mirrored(TableSchema schema, boolean feed) {
 
     private static Relation.Attribute attribute(Column column) {
         SqlType type = SqlType.of(column.type());
+        // It once had a value that its type cannot hold here.
+        boolean heldAsText = column.type().kind() == ColumnType.Kind.OTHER && !type.travelsAsText();
         return new Relation.Attribute(
                 column.id(),
                 column.name(),
-                type,
+                heldAsText ? SqlType.TEXT : type,
                 CollationAttributes.of(column).orElse(type.defaultCollation()),
-                column.attributes().get("domain").isPresent());
+                column.attributes().get("domain").isPresent(),
+                type);
     }
 
     Relation.Table relation() {
