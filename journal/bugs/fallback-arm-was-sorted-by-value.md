@@ -22,6 +22,6 @@
 |---|---|
 | Within an arm that is a `VALUES` list or a set, a copied subquery took the least value and not the first. | Every arm passes on its order. A first try did so only for arms that read the outer row. |
 | A union in a `WITH` query that is shared or volatile could give its second arm, as in 0.3.0. `Arms` wrote a `WITH` query out at its reader, which it could not do for those. | The `WITH` query itself gets the arms' numbers as further columns, once for all readers. |
-| A limit that is no constant, such as a parameter, becomes a test of `row_number`, which had no order. | That number follows the arms. |
+| A limit that is no constant, such as a parameter, becomes a test of `row_number`, which had no order. | That number follows the arms, after any order that it has. |
 
-`DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm` and `aCorrelatedLimitTakesTheArmsOfASharedUnionInTurn` had twelve cases that failed before. The generator's `arms_query` draws such limits, and its first 6,000 queries gave no difference.
+`DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm` and `aCorrelatedLimitTakesTheArmsOfASharedUnionInTurn` had thirteen cases that failed before. The generator's `arms_query` draws such limits, and its first 6,000 queries gave no difference.

@@ -316,6 +316,7 @@ class DifferentialTest {
                 "nullif((SELECT id FROM (SELECT id FROM pairs ORDER BY id DESC) s UNION ALL SELECT p.id LIMIT 1), -7)",
                 "((SELECT id FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5 LIMIT least(p.id, 1))",
                 "((SELECT id FROM pairs ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5 LIMIT least(p.id, 1))",
+                "(SELECT x FROM (SELECT p.id AS x UNION ALL SELECT -5) s, generate_series(1, 2) g LIMIT least(p.id, 1))",
                 "(WITH w AS MATERIALIZED ((SELECT id AS x FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 1) UNION ALL SELECT -5) SELECT x FROM w LIMIT 1)",
                 "(WITH w AS (SELECT p.id AS x UNION ALL SELECT -5) SELECT (SELECT count(*) FROM w) + (SELECT x FROM w LIMIT 1) + x FROM w LIMIT 1)",
                 "nullif((WITH w AS MATERIALIZED (VALUES (99), (1) UNION ALL SELECT 0) SELECT x FROM w v(x) WHERE x <> -p.id LIMIT 1), -7)",

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.render;
 
+import io.tidewater.dialect.analysis.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
@@ -22,9 +23,6 @@ import java.util.stream.Stream;
  * @param order by arm, and then by the arm's own order. It is empty if the rows come from no UNION ALL.
  */
 record Arms(Plan rows, List<SortKey> order) {
-    /** A correlated limit that is no constant becomes a test of this number. */
-    private static final Expr PLACE = Aggregate.numbering("row_number", List.of());
-
     /** Numbers the arms within common tables, once for all their readers. */
     static final class Tables {
         private final Map<CommonTable, Arms> numbered = new HashMap<>();
@@ -48,7 +46,7 @@ record Arms(Plan rows, List<SortKey> order) {
     /** The engine mixes the arms when it flattens a correlated limit, and numbers all rows anyway. */
     static Plan.Select inTurn(Plan.Select select, boolean withinCorrelated, Tables tables) {
         Plan.Arrangement cut = select.arrangement();
-        if (withinCorrelated && select.outputs().stream().map(Projection::value).anyMatch(PLACE::equals)) {
+        if (withinCorrelated && select.outputs().stream().map(Projection::value).anyMatch(Arms::isPlace)) {
             select = placed(select, of(select.from(), tables));
         }
         if (!cut.isCut() || !cut.order().isEmpty() || select.outputs().isEmpty() || !select.isCorrelated()) {
@@ -62,11 +60,18 @@ record Arms(Plan rows, List<SortKey> order) {
                                 cut.distinctOn(), concat(cut.usual(), arms.order), cut.limit(), cut.offset()));
     }
 
+    /** A correlated limit that is no constant becomes a test of such a number. */
+    private static boolean isPlace(Expr value) {
+        return value instanceof Aggregate call && call.function().equals("row_number");
+    }
+
     private static Plan.Select placed(Plan.Select select, Arms from) {
-        Expr place = Aggregate.numbering("row_number", from.order);
+        Sequence sequence = Sequence.by(from.order);
         return select.reading(from.rows)
                 .projecting(select.outputs().stream()
-                        .map(output -> output.value().equals(PLACE) ? new Projection(output.slot(), place) : output)
+                        .map(output -> isPlace(output.value())
+                                ? new Projection(output.slot(), sequence.inWindows(output.value()))
+                                : output)
                         .toList());
     }
 
