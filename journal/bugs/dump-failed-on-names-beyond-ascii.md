@@ -11,3 +11,6 @@
 **Tests.** `GrantsIT.aDumpRestoresTheGrantedTablesAndNothingElse`, and the case `encoding-win1252.sql`.
 
 **Cost.** None.
+
+**Tried to break it.** A tester (a model) found that a key's own name still ended the dump, such as `顧客_pkey` in `EUC_JP`: `pg_dump` orders indexes and constraints by name. It does not depend on that order,
+so in its session `ORDER BY` takes a `name` by its UTF-8. Other sessions still get `0A000`. `encoding-win1252.sql` tests it.

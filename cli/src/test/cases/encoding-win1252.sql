@@ -43,3 +43,4 @@ SELECT jsonb_object_agg(name, id), jsonb_agg(to_jsonb(p)) FROM (SELECT id, name,
 SELECT length(E'\303\274'), E'\374', E'\x80\047\\374 é', E'\774', E'\xfc'::bytea, id FROM people WHERE name = E'M\374ller';
 SET application_name = 'x'; PREPARE p(text) AS SELECT $1 || E'\351'; EXECUTE p(E'\303\274');
 SELECT E'\201'; -- or 0A000
+SET application_name = 'pg_dump'; SELECT conname FROM pg_constraint WHERE conrelid = '"Škoda"'::regclass ORDER BY conrelid, conname;

@@ -10,18 +10,19 @@ import java.util.Map;
  *
  * @param literals how quoted literals are read. As in PostgreSQL, that was settled when the statement was prepared.
  * @param unfollowed the settings whose values make a query fail if it depends on them
+ * @param dumps whether the session is pg_dump's, which sorts names but does not depend on their order
  */
-public record Conventions(Times times, Times literals, Map<Convention, String> unfollowed) {
+public record Conventions(Times times, Times literals, Map<Convention, String> unfollowed, boolean dumps) {
     public record Times(ZoneId zone, InputStyle style) {}
 
     /** PostgreSQL's defaults, in some zone. */
     public static Conventions usual(ZoneId zone) {
         var times = new Times(zone, InputStyle.USUAL);
-        return new Conventions(times, times, Map.of());
+        return new Conventions(times, times, Map.of(), false);
     }
 
     public Conventions withLiterals(Times earlier) {
-        return new Conventions(times, earlier, unfollowed);
+        return new Conventions(times, earlier, unfollowed, dumps);
     }
 
     /** Refuses the query unless the setting's value is followed. */

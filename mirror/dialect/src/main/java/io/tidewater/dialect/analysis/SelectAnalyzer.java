@@ -355,7 +355,8 @@ final class SelectAnalyzer {
     }
 
     private List<SortKey> orderKeys() {
-        return SortKey.map(order, value -> Comparisons.orderKey(functions, value));
+        return SortKey.map(
+                order, value -> functions.sortsFreely(value) ? value : Comparisons.orderKey(functions, value));
     }
 
     private void keepWithTies(Expr limit, Expr offset) {

@@ -83,6 +83,11 @@ public final class Functions {
                 || (span.constant() instanceof Interval(int months, int days, long _) && months == 0 && days == 0);
     }
 
+    /** Whether the mirror's own order serves for a value, where the source's could be unknown. */
+    public boolean sortsFreely(Expr value) {
+        return conventions.dumps() && value.type().is(Kind.NAME);
+    }
+
     Collations collations() {
         return catalog.collations();
     }

@@ -80,7 +80,7 @@ final class SessionConventions {
             }
             var times = new Conventions.Times(parsed.zone(), parsed.inputStyle());
             meaning = new Meaning(
-                    new Conventions(times, times, Map.copyOf(unfollowed)),
+                    new Conventions(times, times, Map.copyOf(unfollowed), DumpWarnings.isDump(client)),
                     SearchPath.parse(
                             settings.get(Convention.SEARCH_PATH.setting()),
                             SourceRole.of(followed, role),
