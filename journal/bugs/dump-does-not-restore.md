@@ -28,7 +28,8 @@ Two faults remained, and `GrantsIT` now has both:
 | how it showed | cause | fix |
 |---|---|---|
 | A view that casts to an enum or domain which no column has did not restore | The mirror knows types only by columns. | `ViewDependencies` finds the casts in the printed query. Such a view is left out with a warning, like one that calls a function of the source's own. |
-| `--quote-all-identifiers` got `0A000` | The setting was not followed. `format_type` and the printed definitions ignored it without a word. | `quote_ident` and `format` follow it, and `QuotedNames` quotes the names in printed SQL (`RareFormsIT.allNamesAreQuotedIfTheSessionAsks`). A stored `regclass` keeps its text. |
+| `--quote-all-identifiers` got `0A000` | The setting was not followed. `format_type` and the printed definitions ignored it without a word. | `quote_ident` and `format` follow it, and `QuotedNames` quotes the names in printed SQL (`RareFormsIT.allNamesAreQuotedIfTheSessionAsks`). That includes a stored `regclass` or the like. |
+| A view or generated column with a collation that no column has did not restore | `pg_collation` had only those of columns. | It also has those that printed queries and expressions name. |
 
 **Open.** A view of one partition is still left out (`GrantsIT.aDumpHasAViewOfOnePartition`). One way was weighed, and no code written for it: to print the parent, filtered by the partition's bounds, in the partition's place.
 That restores another view than the source's, and the bounds of a hash partition name its parent's OID, which a restore changes.

@@ -73,6 +73,9 @@ class GrantsIT {
                 CREATE TABLE crm.nested (id int PRIMARY KEY, at crm.a_outer, tones crm.tone[], rates crm.a_rates);
                 INSERT INTO crm.nested VALUES (1, '2026-01-02', '{low}', '{1.5}');
                 CREATE VIEW crm.coded AS SELECT code, 'x'::crm.code AS other, doubled FROM crm.sums;
+                CREATE SCHEMA orders; CREATE COLLATION orders."Of a view" FROM "C"; CREATE COLLATION orders.of_a_column FROM "C";
+                CREATE VIEW crm.sorted AS SELECT id FROM crm.calls ORDER BY note COLLATE orders."Of a view";
+                CREATE TABLE crm.words (word text, is_early bool GENERATED ALWAYS AS (word < 'm' COLLATE orders.of_a_column) STORED);
                 CREATE TABLE crm.locks (id int PRIMARY KEY, unrestorable oid GENERATED ALWAYS AS (tableoid) STORED);
                 INSERT INTO crm.locks (id) VALUES (1);
                 CREATE VIEW crm.unrestorable_by_column AS SELECT unrestorable FROM crm.locks;

@@ -500,10 +500,15 @@ class RareFormsIT {
         change("""
                 CREATE VIEW spelt AS SELECT id AS zone, id::float8 AS double, e::varchar(3) AS varying, EXTRACT(year FROM i) AS year,
                   'a b'::text, i::interval day to second, now()::timestamp(2), substring(e FROM 2), true AS "Yes" FROM t WHERE id > 1""");
+        change("""
+                CREATE TABLE named (c regclass, y regtype[], p regprocedure, o regoperator, n regnamespace);
+                INSERT INTO named VALUES ('information_schema.tables', '{text,int,timestamptz,float8,ext.citext[]}', 'left(text,int)', '+(date,int)', 0)""");
         onBoth("SET quote_all_identifiers = on");
 
         assertSame(
                 "SELECT quote_ident('a'), format('%I %s', 'b', 'c'), 't'::regclass, 'ext'::regnamespace, 'state[]'::regtype, pg_typeof(e) FROM t",
+                "SELECT tables, tables[1]::text, to_json(tables) FROM t WHERE id = 2",
+                "SELECT c, y, p, o, n FROM named",
                 "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'spelt'::regclass AND attnum > 0 ORDER BY attnum");
         onBoth("SET search_path = ''");
         assertSame(

@@ -42,6 +42,12 @@ public final class Collations {
         return published.stream().filter(each -> each.id() == id).findFirst();
     }
 
+    public Optional<SourceCollation> described(String schema, String name) {
+        return published.stream()
+                .filter(each -> each.schema().equals(schema) && each.name().equals(name))
+                .findFirst();
+    }
+
     /** The id of the collation that {@code COLLATE} names. */
     public long find(@Nullable String schema, String name) {
         List<SourceCollation> named = published.stream()

@@ -7,6 +7,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.InputForms;
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.QuotedNames;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
@@ -65,6 +66,8 @@ final class OpaqueFunctions {
         table.scalar("#on_path(text, bool, text[], text[]) text")
                 .java((String text, Boolean array, List<String> schemas, List<String> hidden) ->
                         each(text, array, name -> onPath(name, schemas, hidden)));
+        table.scalar("#quote_names(text, bool) text")
+                .java((String text, Boolean array) -> each(text, array, QuotedNames::in));
         table.scalar("#plain_money(text, bool) text")
                 .java((String text, Boolean array) -> each(text, array, money -> printMoney(readMoney(money))));
         table.scalar("#money_to_numeric(money) numeric").java((String text) -> readMoney(text));
@@ -137,12 +140,16 @@ final class OpaqueFunctions {
         Expr isArray = new Expr.Constant(type.is(Kind.ARRAY), SqlType.BOOL);
         if (scalar.identity() instanceof PrintedType printed
                 && printed.typeName().startsWith("reg")) {
-            return Optional.of(functions.call(
+            Expr names = functions.call(
                     "#on_path",
                     text,
                     isArray,
                     new Expr.Constant(functions.catalog().searchedSchemas(), SqlType.TEXT.array()),
-                    new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array())));
+                    new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array()));
+            return Optional.of(
+                    ConventionRules.quotesAll(functions.conventions())
+                            ? functions.call("#quote_names", names, isArray)
+                            : names);
         } else if (scalar.identity() == PrintedType.MONEY) {
             return Optional.of(functions.call("#plain_money", text, isArray));
         }

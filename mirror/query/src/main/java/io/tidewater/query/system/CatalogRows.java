@@ -187,7 +187,8 @@ public final class CatalogRows {
     private CollationRows collations() {
         return new CollationRows(
                 namespace.collations(),
-                Stream.concat(tables.stream(), feeds.stream()).toList());
+                Stream.concat(tables.stream(), feeds.stream()).toList(),
+                views);
     }
 
     private void addOwnObjects(SystemRows out) {

@@ -3,21 +3,44 @@ package io.tidewater.query.system;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Recipe;
 import io.tidewater.dialect.collation.SourceCollation;
+import io.tidewater.pgwire.sql.Lexer;
+import io.tidewater.pgwire.sql.Token;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Describes PostgreSQL's standard collations, and those that the columns of some tables have. */
+/** Describes PostgreSQL's standard collations, and those that some tables and views use. */
 final class CollationRows {
     private final List<SourceCollation> used;
 
-    CollationRows(Collations collations, List<TableSchema> tables) {
-        used = tables.stream()
+    CollationRows(Collations collations, List<TableSchema> tables, List<SourceView> views) {
+        List<CatalogColumn> columns = tables.stream()
                 .flatMap(table -> CatalogColumn.of(table).values().stream())
-                .map(CatalogColumn::collation)
+                .toList();
+        Stream<String> printed = Stream.concat(
+                columns.stream().flatMap(column -> Stream.ofNullable(column.generation())),
+                views.stream().flatMap(view -> view.definition().flatMap(SourceView.Definition::query).stream()));
+        used = Stream.concat(
+                        columns.stream().map(CatalogColumn::collation),
+                        printed.flatMap(sql -> namedIn(sql, collations)).map(SourceCollation::id))
                 .distinct()
                 .filter(id -> id != 0 && id != Collations.DEFAULT && id != Collations.C && id != Collations.POSIX)
                 .flatMap(id -> collations.described(id).stream())
                 .toList();
+    }
+
+    /** The source prints a collation that is not built in with its schema. */
+    private static Stream<SourceCollation> namedIn(String sql, Collations collations) {
+        List<Token> tokens = sql.contains("COLLATE") ? Lexer.tokenize(sql) : List.of();
+        return IntStream.range(0, tokens.size() - 3)
+                .filter(i ->
+                        tokens.get(i).isKeyword("collate") && tokens.get(i + 2).isSymbol("."))
+                .mapToObj(i -> collations.described(
+                        tokens.get(i + 1).text(), tokens.get(i + 3).text()))
+                .flatMap(Optional::stream);
     }
 
     List<String> schemas() {
