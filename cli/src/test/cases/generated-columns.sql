@@ -22,13 +22,22 @@ CREATE TABLE late (LIKE early INCLUDING ALL);
 INSERT INTO early VALUES (1, 19.99);
 INSERT INTO late VALUES (1, 19.99);
 ALTER TABLE early ALTER tax TYPE numeric(12, 4), ALTER twice TYPE numeric(12, 4);
+CREATE TABLE printed (id int PRIMARY KEY, f float8, b bytea, digits text GENERATED ALWAYS AS (f::text || ' ') STORED,
+  bytes text GENERATED ALWAYS AS (md5(b::text)) STORED, hex text GENERATED ALWAYS AS (encode(b, 'hex') || id) STORED,
+  exact numeric(8, 2) GENERATED ALWAYS AS (round(f::numeric * 7, 2)) STORED, twice float8 GENERATED ALWAYS AS (f * 2) STORED,
+  spelled text GENERATED ALWAYS AS (f::numeric::text) STORED);
+INSERT INTO printed SELECT id, 1, '' FROM generate_series(1, 100000) id;
 -- after
+BEGIN; SET LOCAL extra_float_digits = 0; SET LOCAL bytea_output = escape; INSERT INTO printed VALUES (0, 0.1::float8 + 0.2::float8, 'a'); COMMIT;
 ALTER TABLE late ALTER tax TYPE numeric(12, 4);
 ALTER TABLE late ALTER twice TYPE numeric(12, 2);
 INSERT INTO lines (id, qty, note) VALUES (3, 5, 'b');
 ALTER TABLE lines RENAME qty TO amount;
 INSERT INTO vault VALUES (1, 1234);
 -- check
+SELECT digits FROM printed WHERE id = 0; -- or 0A000
+SELECT bytes FROM printed WHERE id = 0; -- or 0A000
+SELECT hex, exact, twice, spelled FROM printed WHERE id = 0;
 SELECT * FROM lines ORDER BY id;
 SELECT l, to_json(l) FROM lines l GROUP BY id ORDER BY id;
 SELECT id FROM totals WHERE total IN (SELECT total FROM lines) ORDER BY id;

@@ -62,6 +62,7 @@ class RareFormsIT {
                 CREATE TYPE state AS ENUM ('a', 'b'); CREATE TABLE states (id int PRIMARY KEY, s state);
                 CREATE TABLE bare (); INSERT INTO bare SELECT FROM generate_series(1, 3);
                 CREATE TABLE derived (a int PRIMARY KEY, b int GENERATED ALWAYS AS (a + 1) STORED, c int GENERATED ALWAYS AS (a * 2), d text);
+                CREATE TABLE grids (id int PRIMARY KEY, cells int[]); INSERT INTO grids VALUES (1, '{{1,2},{3,4}}');
                 CREATE TABLE constant (c int GENERATED ALWAYS AS (7) STORED);
                 INSERT INTO derived (a, d) VALUES (1, 'x'); INSERT INTO constant DEFAULT VALUES;
                 CREATE DOMAIN frame AS box; CREATE TYPE tag;
@@ -422,6 +423,19 @@ class RareFormsIT {
                 "SELECT pg_typeof(es || 'x'::text), pg_typeof(e || ARRAY['x'::varchar]), pg_typeof(e || es)::text, e || 'x', es || ARRAY['x'], array_replace(es, e, 'x'::text) FROM t ORDER BY id",
                 "SELECT lag(e, 1, 'x'::text) OVER w, pg_typeof(lead('x'::text, 1, e) OVER w) FROM t WINDOW w AS (ORDER BY id) ORDER BY id");
         assertFailAlike("SELECT es @> ARRAY['ab'::text] FROM t", "SELECT ARRAY['ab'::text] && es FROM t");
+    }
+
+    @Test
+    @KnownBug(value = "Only the outermost select list passes stored text through", failsWith = "dimension")
+    void anArrayOfSeveralDimensionsIsSelectedThroughASubquery() throws SQLException {
+        assertSame("SELECT cells FROM (SELECT * FROM grids) g");
+    }
+
+    @Test
+    void aShorterOidvectorComesFirst() throws SQLException {
+        assertSame(
+                "SELECT '10'::oidvector < '9 1'::oidvector, '10'::int2vector < '9 1'::int2vector",
+                "SELECT v::text, v < '9 1', v = '10', greatest(v, '11')::text FROM (SELECT x::oidvector AS v FROM unnest(ARRAY['9 1', '10', '', NULL, '2 3']) x) s ORDER BY v");
     }
 
     @Test

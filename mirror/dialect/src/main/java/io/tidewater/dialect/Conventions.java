@@ -25,6 +25,12 @@ public record Conventions(Times times, Times literals, Map<Convention, String> u
         return new Conventions(times, earlier, unfollowed, dumps);
     }
 
+    /** For an expression that another session evaluated, whose ways of printing are not known. */
+    public Conventions ofAnyWriter() {
+        var unknown = Map.of(Convention.FLOAT_DIGITS, Convention.UNKNOWN, Convention.BYTEA_OUTPUT, Convention.UNKNOWN);
+        return new Conventions(times, literals, unknown, dumps);
+    }
+
     /** Refuses the query unless the setting's value is followed. */
     public void dependOn(Convention convention) {
         String value = unfollowed.get(convention);

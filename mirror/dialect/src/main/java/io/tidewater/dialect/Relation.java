@@ -24,9 +24,10 @@ public sealed interface Relation {
      * A column of a table that no scan delivers. Its {@code id} gives its place among the others.
      *
      * @param expression in PostgreSQL's dialect, over the other columns; null if a query that uses it must fail
+     * @param stored whether the source computes it as each row is written, and not as it is read
      */
     record Computed(
-            int id, String name, SqlType type, @Nullable String expression, Standing standing) {
+            int id, String name, SqlType type, @Nullable String expression, boolean stored, Standing standing) {
         /** Whether the expression gives the values that the source has stored. */
         public enum Standing {
             SOUND,

@@ -39,6 +39,7 @@ public final class Analysis {
     public record Result(
             Plan.Select plan, List<ResultColumn> columns, List<SqlType> parameterTypes, List<Relation> guarded) {}
 
+    private final Conventions conventions;
     final Catalog catalog;
     final ParameterTypes parameters;
     final Functions functions;
@@ -53,6 +54,7 @@ public final class Analysis {
     private int unreachable;
 
     private Analysis(List<Integer> parameterOids, Conventions conventions, Catalog catalog) {
+        this.conventions = conventions;
         this.catalog = catalog;
         this.parameters = new ParameterTypes(parameterOids);
         this.functions = new Functions(
@@ -87,6 +89,14 @@ public final class Analysis {
         Plan.Select plan = rows.project(values.map(value -> TextForms.toResult(analysis.functions, value))
                 .toList());
         return new Result(plan, columns, analysis.parameters.resolved(), analysis.views.guarded());
+    }
+
+    /** A separate analysis that knows the same types, under {@link Conventions#ofAnyWriter}. */
+    Analysis ofAnyWriter() {
+        var writer = new Analysis(List.of(), conventions.ofAnyWriter(), catalog);
+        writer.columnTypes.addAll(columnTypes);
+        writer.columnTypes.addAll(typesInViews);
+        return writer;
     }
 
     ExpressionAnalyzer expressions(Scope scope) {

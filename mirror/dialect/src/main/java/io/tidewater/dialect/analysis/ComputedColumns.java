@@ -5,7 +5,10 @@ import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.type.Kind;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgwire.PgException;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.table.schema.Column;
@@ -59,8 +62,14 @@ final class ComputedColumns {
             reason = "the source has stored other values than its expression gives, as after a change of its type";
         } else if (column.expression() != null) {
             try {
-                Expr value = analysis.expressions(Scope.ofDefinition(List.of()).inner(stored))
-                        .analyze(Parser.expression(column.expression()));
+                Scope scope = Scope.ofDefinition(List.of()).inner(stored);
+                Node expression = Parser.expression(column.expression());
+                Expr value = analysis.expressions(scope).analyze(expression);
+                if (column.stored()) {
+                    requireOneValueForAllWriters(analysis, scope, expression);
+                } else if (expression instanceof Node.Cast cast && cuts(cast, value)) {
+                    value = uncut(analysis, analysis.expressions(scope).analyze(cast.value()), value, column);
+                }
                 return Casts.toExactly(analysis.functions, value, column.type());
             } catch (PgException e) {
                 reason = String.valueOf(e.getMessage());
@@ -70,5 +79,39 @@ final class ComputedColumns {
                 .formatted(column.name(), table.name(), reason);
         Expr failure = analysis.functions.call("#fail", Expr.text(state.code()), Expr.text(message));
         return Core.ifPresent(failure, Expr.nothing(column.type()));
+    }
+
+    /** PostgreSQL calls the printing of floats and bytes immutable, though it follows the session's settings. */
+    private static void requireOneValueForAllWriters(Analysis analysis, Scope scope, Node expression) {
+        try {
+            analysis.ofAnyWriter().expressions(scope).analyze(expression);
+        } catch (PgException _) {
+            throw new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "it prints a float or bytes, and so follows the settings of each row's writer");
+        }
+    }
+
+    private static boolean cuts(Node.Cast cast, Expr value) {
+        SqlType scalar = value.type().scalar();
+        return !cast.type().modifiers().isEmpty() && (scalar.is(Kind.VARCHAR) || scalar.is(Kind.BPCHAR));
+    }
+
+    /** The outermost cast stands for an assignment, which may cut off nothing but spaces. */
+    private static Expr uncut(Analysis analysis, Expr whole, Expr cut, Relation.Computed column) {
+        Expr lost = analysis.functions.inline(
+                "$1 <> $2", List.of(trimmed(analysis, whole, cut.type()), trimmed(analysis, cut, cut.type())));
+        Expr message = Expr.text("value too long for the generated column \"%s\"".formatted(column.name()));
+        return analysis.functions.inline(
+                "CASE WHEN (CASE WHEN $1 THEN \"#fail\"('22001', $2) END) IS NULL THEN $3 END",
+                List.of(lost, message, cut));
+    }
+
+    private static Expr trimmed(Analysis analysis, Expr value, SqlType type) {
+        return type.is(Kind.ARRAY)
+                ? Expr.Each.of(
+                        Casts.explicit(analysis.functions, value, SqlType.TEXT.array()),
+                        element -> analysis.functions.call("rtrim", element))
+                : analysis.functions.inline("rtrim($1::text)", List.of(value));
     }
 }

@@ -76,7 +76,12 @@ public final class Comparisons {
             case JSON ->
                 throw new PgException(
                         SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
-            case ARRAY -> Expr.Each.of(value, element -> key(functions, element, ordered, collation));
+            case ARRAY ->
+                ordered && type.identity() == PrintedType.OIDVECTOR
+                        ? functions.inline(
+                                "CASE WHEN $1 IS NOT NULL THEN cardinality($1)::oid || $2 END",
+                                List.of(value, Core.relabel(value, SqlType.OID.array())))
+                        : Expr.Each.of(value, element -> key(functions, element, ordered, collation));
             case RECORD -> {
                 List<Expr> keys = Core.fields(value).stream()
                         .map(field -> key(functions, field, ordered, Derivation.of(field)))

@@ -58,6 +58,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
                                 column.name(),
                                 SqlType.parse(column.type()),
                                 column.expression().orElse(null),
+                                column.stored().isPresent(),
                                 standing(column)))
                         .toList();
     }
