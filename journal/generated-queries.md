@@ -64,6 +64,11 @@ We expected the wrong values in the Java functions, which copy PostgreSQL by han
 | 450,000, at `c103833`, 250,000 in en_US; time ran out | 367,992 | 17,215 | 63,726 | 1,066 | 0 | 1 |
 | 250,000, at `2506a12`, half in en_US | 204,284 | 9,508 | 35,630 | 577 | 0 | 1 |
 | 600,000, at six commits from `4acd308` to `c9a8f91`, half in en_US; in one, PostgreSQL contradicted itself | 489,643 | 23,989 | 84,978 | 1,389 | 0 | 0 |
+| 100,000, at `c8d1d2a`; in one, PostgreSQL contradicted itself | 81,557 | 4,148 | 14,072 | 222 | 0 | 0 |
+| 100,000, at `8cc60f2`, half in en_US | 81,392 | 4,112 | 14,247 | 249 | 0 | 0 |
+| 200,000, at `56a833c`, half in en_US | 163,039 | 8,173 | 28,298 | 490 | 0 | 0 |
+| 100,000, at `401a910`, in en_US | 81,638 | 4,045 | 14,078 | 239 | 0 | 0 |
+| 200,000, at `9f8bb8e`, half in en_US | 163,023 | 8,132 | 28,357 | 488 | 0 | 0 |
 
 Every difference is mended or refused, but for those in which PostgreSQL 15.18 contradicts itself: the `HAVING` fault, a stale outer column, and once a stale hashed subplan.
 
@@ -85,7 +90,8 @@ Every difference is mended or refused, but for those in which PostgreSQL 15.18 c
 The eighth run's wrong rows came after three million queries without any. DuckDB's hash join loses rows when an array follows a constant key and some key is null, which bare DuckDB 1.5.6 shows too.
 Arrays are now compared for equality by their sort keys. DuckDB also joins on an outer array that a subquery reads. Our probes and 25,000 queries about arrays found no loss there, and then the ninth run did.
 Such an array is now passed in as text. The tenth run found no more of that kind.
-**No million has yet been free of differences.** They come at about three to a million, mostly in errors.
+**The last 1,300,000 queries, half in en_US, gave no difference.** They ran at eleven commits, so no single commit has had a million without one. Before them, differences came at about three to a million, mostly in errors.
+The two in which PostgreSQL contradicted itself were excused before the comparison asked for its plan, and were not run again.
 
 Differences in errors were worth following. The one in `pg_typeof` led to a wrong answer that the grammar cannot draw: `pg_typeof(count(*))` gave a row for each input row. Mending the subquery
 showed that one under `CASE` lost the sign of a zero.
