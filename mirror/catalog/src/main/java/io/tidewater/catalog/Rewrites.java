@@ -1,5 +1,7 @@
 package io.tidewater.catalog;
 
+import java.util.List;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import java.net.HttpURLConnection;
@@ -17,9 +19,9 @@ final class Rewrites {
         memory = new Allowance(heapBytes / 4, lender);
     }
 
-    /** A file that needs up to half as much again as the share has it alone. */
-    EncodedFile run(DataFile file, Supplier<EncodedFile> rewrite) {
-        long bytes = COPIES * ((long) file.length() + file.groupBytes());
+    /** A column that the file lacks is made and buffered. A file that needs up to half as much again as the share has it alone. */
+    EncodedFile run(DataFile file, List<Column> columns, Supplier<EncodedFile> rewrite) {
+        long bytes = COPIES * ((long) file.length() + file.groupBytes()) + 2 * file.lackingBytes(columns);
         if (bytes > memory.capacity() * 3L / 2) {
             throw new Refusal(
                     HttpURLConnection.HTTP_BAD_REQUEST,

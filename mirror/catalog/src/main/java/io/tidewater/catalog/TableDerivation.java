@@ -168,7 +168,7 @@ final class TableDerivation {
                             : new Content.Stored(new Extent(file.object(), file.offset(), file.length())),
                     hidden);
         }
-        Supplier<EncodedFile> rewrite = () -> rewrites.run(file, () -> {
+        Supplier<EncodedFile> rewrite = () -> rewrites.run(file, columns, () -> {
             var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)

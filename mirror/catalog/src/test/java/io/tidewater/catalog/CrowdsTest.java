@@ -3,6 +3,7 @@ package io.tidewater.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import io.tidewater.base.Environment;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
@@ -125,13 +126,26 @@ class CrowdsTest {
         long length = LARGE.bytes().length;
         var rewrites = new Rewrites(24 * length, lent::addAndGet);
 
-        assertThatThrownBy(() -> rewrites.run(LARGE.storedAs("file"), () -> {
+        assertThatThrownBy(() -> rewrites.run(LARGE.storedAs("file"), COLUMNS, () -> {
                     assertThat(lent.get()).isGreaterThan(4 * length);
                     throw new IllegalStateException("the store is away");
                 }))
                 .hasMessage("the store is away");
 
         assertThat(lent).hasValue(0);
+    }
+
+    @Test
+    void aRewriteBorrowsForTheColumnsThatItsFileLacks() {
+        var lent = new AtomicLong();
+        List<Column> added = IntStream.range(3, 1003)
+                .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(ColumnType.Kind.BIGINT), true))
+                .toList();
+
+        new Rewrites(1 << 30, lent::addAndGet).run(LARGE.storedAs("file"), added, () -> {
+            assertThat(lent.get()).isGreaterThan(4L * LARGE.bytes().length + 2L * Long.BYTES * 1000 * 9000);
+            return LARGE;
+        });
     }
 
     private static IcebergTable derive(TestCatalog catalog, long heapBytes) throws IOException {

@@ -121,10 +121,13 @@ public final class ChangeCompactor {
     }
 
     private boolean start(List<Backlog.Batch> batches) {
-        if (batches.isEmpty() || !hasRoomFor(weight(batches))) {
+        if (batches.isEmpty()) {
             return false;
         }
         Work work = work(rounds, batches);
+        if (!hasRoomFor(work.weight())) {
+            return false;
+        }
         schedule.started(batches);
         rounds.add(launch(work, 0));
         return true;
@@ -136,14 +139,11 @@ public final class ChangeCompactor {
                 state.pending().values(),
                 Iterables.concat(Lists.transform(earlier, round -> round.work().spans())),
                 Lists.transform(batches, Backlog.Batch::span));
-        return new Work(batches, Schemas.after(state, spans), weight(batches));
-    }
-
-    private static long weight(List<Backlog.Batch> batches) {
-        return batches.stream()
-                .flatMap(batch -> batch.span().segments())
+        Schemas schemas = Schemas.after(state, spans);
+        long weight = schemas.stretches(Lists.transform(batches, Backlog.Batch::span)).stream()
                 .mapToLong(SegmentMerger::weightWithOutput)
                 .sum();
+        return new Work(batches, schemas, weight);
     }
 
     private Round launch(Work work, int failures) {

@@ -2,6 +2,7 @@ package io.tidewater.apply.changes;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.LongStream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.tidewater.apply.commit.Staging;
@@ -55,7 +56,11 @@ public final class SegmentMerger {
         }
 
         long weight() {
-            return inputs().mapToLong(SegmentMerger::weight).sum();
+            return inputs().mapToLong(segment -> SegmentMerger.weight(segment, table)).sum();
+        }
+
+        LongStream groupBytes() {
+            return inputs().mapToLong(segment -> segment.file().groupBytesWith(table.columns()));
         }
     }
 
@@ -82,12 +87,16 @@ public final class SegmentMerger {
     }
 
     /** A file that is being written takes up to three times its size. */
-    static long weightWithOutput(Segment segment) {
-        return weight(segment) + 3L * segment.file().length();
+    static long weightWithOutput(Stretch stretch) {
+        return stretch.steps().stream()
+                .mapToLong(step -> step instanceof Segment segment
+                        ? weight(segment, stretch.table()) + 3L * segment.file().length()
+                        : 0)
+                .sum();
     }
 
-    private static long weight(Segment segment) {
-        return Inputs.fetchedBytes(segment.file()) + Inputs.openBytes(segment.file());
+    private static long weight(Segment segment, TableSchema table) {
+        return Inputs.fetchedBytes(segment.file()) + Inputs.openBytes(segment.file(), table.columns());
     }
 
     private List<List<Step>> merge(List<Stretch> stretches, Staging staging, boolean all, long passBytes) {
@@ -109,7 +118,7 @@ public final class SegmentMerger {
 
         IdentityHashMap<Pass, List<Step>> merged = new IdentityHashMap<>();
         Iterator<List<Step>> outputs = Iterables.concat(bench.compute(
-                        tasks, task -> bench.merge(files(task), () -> run(task, staging))))
+                        tasks, task -> bench.merge(task.stream().flatMapToLong(Pass::groupBytes), () -> run(task, staging))))
                 .iterator();
         tasks.forEach(task -> task.forEach(pass -> merged.put(pass, outputs.next())));
         List<List<Step>> results =
@@ -121,7 +130,7 @@ public final class SegmentMerger {
     private List<Pass> plan(int index, Stretch stretch, boolean all, long budget) {
         Predicate<Step> mergeable = step -> step instanceof Segment segment
                 && (all || segment.file().length() < bench.limits().settledBytes());
-        return Tiers.within(budget, stretch.steps(), step -> mergeable.test(step) ? weight((Segment) step) : budget + 1)
+        return Tiers.within(budget, stretch.steps(), step -> mergeable.test(step) ? weight((Segment) step, stretch.table()) : budget + 1)
                 .stream()
                 .map(steps -> new Pass(
                         index, stretch.table(), steps, mergeable.test(steps.getFirst()) && (all || steps.size() > 2)))

@@ -45,7 +45,7 @@ final class RewritePlanner {
                     run -> run.liveBytes() <= limits.largestRunBytes()
                             && run.files().stream().noneMatch(file -> busy.contains(file.id())))) {
                 Tiers.ripe(free, Run::liveBytes, SMALLEST_BYTES, limits.fanIn())
-                        .forEach(ripe -> choose(ripe, nowMicros, jobs));
+                        .forEach(ripe -> choose(table, ripe, nowMicros, jobs));
             }
         }
         Set<Long> taken = new HashSet<>(busy);
@@ -97,7 +97,7 @@ final class RewritePlanner {
         return file.file().isInterleaved() && file.file().length() >= limits.settledBytes();
     }
 
-    private void choose(List<Run> ripe, long nowMicros, List<List<TargetFile>> jobs) {
+    private void choose(TableSchema table, List<Run> ripe, long nowMicros, List<List<TargetFile>> jobs) {
         int start = 0;
         for (int end = limits.fanIn(); end <= ripe.size(); end = Math.max(end + 1, start + limits.fanIn())) {
             List<Run> window = ripe.subList(start, end);
@@ -107,7 +107,7 @@ final class RewritePlanner {
             }
             if (bytes < limits.settledBytes()
                     || (hasCooled(window, nowMicros) && (bytes < limits.fileBytes() || overlap(window)))) {
-                for (List<Run> part : Tiers.within(limits.taskBytes(), window, Run::weight)) {
+                for (List<Run> part : Tiers.within(limits.taskBytes(), window, run -> run.weight(table.columns()))) {
                     if (part.size() > 1) {
                         jobs.add(part.stream()
                                 .flatMap(run -> run.files().stream())

@@ -1,5 +1,6 @@
 package io.tidewater.apply.tables;
 
+import io.tidewater.table.schema.Column;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.state.Lineage;
@@ -35,13 +36,13 @@ record Run(List<TargetFile> files, KeyRange keys, long liveBytes) {
         return files.getFirst().lineage();
     }
 
-    /** The heap that reading it takes. */
-    long weight() {
+    /** The heap that reading these columns of it takes. */
+    long weight(List<Column> columns) {
         return files.stream()
                         .mapToLong(file -> Inputs.fetchedBytes(file.file()))
                         .sum()
                 + files.stream()
-                        .mapToLong(file -> Inputs.openBytes(file.file()))
+                        .mapToLong(file -> Inputs.openBytes(file.file(), columns))
                         .max()
                         .orElse(0);
     }

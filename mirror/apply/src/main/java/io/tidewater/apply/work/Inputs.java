@@ -1,5 +1,6 @@
 package io.tidewater.apply.work;
 
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
@@ -40,9 +41,9 @@ public final class Inputs {
         return file.length() <= WINDOW_BYTES ? file.length() : 0;
     }
 
-    /** The further heap that it takes while it is being read. */
-    public static long openBytes(DataFile file) {
-        return file.groupBytes() + (file.length() <= WINDOW_BYTES ? 0 : (long) WINDOW_BYTES);
+    /** The further heap that it takes while these columns are being read. */
+    public static long openBytes(DataFile file, List<Column> columns) {
+        return file.groupBytesWith(columns) + (file.length() <= WINDOW_BYTES ? 0 : (long) WINDOW_BYTES);
     }
 
     public static Extent extent(DataFile file) {

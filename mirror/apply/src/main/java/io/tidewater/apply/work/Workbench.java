@@ -2,13 +2,13 @@ package io.tidewater.apply.work;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.LongStream;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
-import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.state.Extent;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The means of one apply node. */
@@ -51,9 +50,9 @@ public final class Workbench {
         return limits;
     }
 
-    /** A huge value is copied several times on its way through a merge, so the node runs one such merge at a time. */
-    public <R> R merge(Stream<DataFile> inputs, Supplier<R> work) {
-        return inputs.anyMatch(file -> file.groupBytes() > limits.taskBytes() / 3) ? hugeRows.take(work) : work.get();
+    /** A huge value, or a very wide row group, is copied several times on its way through a merge, so the node runs one such merge at a time. */
+    public <R> R merge(LongStream groupBytes, Supplier<R> work) {
+        return groupBytes.anyMatch(bytes -> bytes > limits.taskBytes() / 3) ? hugeRows.take(work) : work.get();
     }
 
     /** Runs a task that mostly computes for each item, {@link Limits#parallelism} at a time, and keeps their order. */

@@ -43,7 +43,7 @@ abstract sealed class ChunkBuffer permits LongChunkBuffer, BytesChunkBuffer {
     }
 
     /** Up to that many values are about to come from that many blocks, numbered anew. */
-    abstract void expect(int blocks, int values);
+    void expect(int blocks, int values) {}
 
     /** None of the rows {@code [from, to)} is NULL. */
     abstract void addValues(int block, ColumnVector vector, int from, int to);

@@ -41,6 +41,17 @@ public record DataFile(
         return withColumnId(columns, columnId, ColumnStats::columnId) != null;
     }
 
+    /** What {@link #groupBytes()} would be if the file had all of these columns. */
+    public long groupBytesWith(List<Column> wanted) {
+        return groupBytes + lackingBytes(wanted);
+    }
+
+    /** Roughly the heap that a row group's vectors take for those of the columns that the file lacks. */
+    public long lackingBytes(List<Column> wanted) {
+        long lacking = wanted.stream().filter(column -> !has(column)).count();
+        return lacking * Long.BYTES * Math.min(rows, ParquetWriter.ROW_GROUP_ROWS);
+    }
+
     /** What the file has in the place of a column that it lacks. */
     public Optional<FormerColumn> former(Column column) {
         return FormerColumn.storedIn(this::hasId, column);

@@ -26,14 +26,10 @@ final class LongChunkBuffer extends ChunkBuffer {
     }
 
     @Override
-    void expect(int blocks, int more) {
-        if (count + more > values.length) {
-            values = Arrays.copyOf(values, grown(count + more - 1));
-        }
-    }
-
-    @Override
     void addValues(int block, ColumnVector vector, int from, int to) {
+        if (count + to - from > values.length) {
+            values = Arrays.copyOf(values, grown(count + to - from - 1));
+        }
         long[] source = ((LongVector) vector).values();
         if (to - from == 1) {
             values[count] = source[from];

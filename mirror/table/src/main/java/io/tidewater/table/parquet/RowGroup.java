@@ -1,5 +1,8 @@
 package io.tidewater.table.parquet;
 
+import io.tidewater.table.schema.ColumnType;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param chunks in the order of the file's columns
  */
 public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<ColumnChunk> chunks) {
+    private record Constant(ColumnType type, Optional<Value> value) {}
+
     public RowGroup {
         chunks = List.copyOf(chunks);
     }
@@ -95,11 +100,16 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
         return columns.stream().map(this::chunkFor).filter(Objects::nonNull).toList();
     }
 
-    /** Chunks that lie close together take one read. */
+    /** Chunks that lie close together take one read. Columns that the file lacks share a vector if they read alike. */
     public RowBlock read(ByteSource source, List<Column> columns) {
         ByteSource fetched = source.gathered(chunks(columns));
-        return new RowBlock(
-                columns.stream().map(column -> read(fetched, column)).toList());
+        Map<Constant, ColumnVector> constants = new HashMap<>();
+        return new RowBlock(columns.stream()
+                .map(column -> chunkFor(column) == null
+                        ? constants.computeIfAbsent(
+                                new Constant(column.type(), column.initialDefault()), _ -> read(fetched, column))
+                        : read(fetched, column))
+                .toList());
     }
 
     public Keys readKeys(ByteSource source, TableSchema table) {

@@ -69,6 +69,23 @@ class ParquetRoundTripTest {
         }
     }
 
+    @Test
+    void lackingColumnsShareAVectorOnlyIfTheyReadAlike() {
+        ColumnType bigint = ColumnType.of(ColumnType.Kind.BIGINT);
+        Value seven = new Value.OfLong(7);
+        RowBlock read = open(write(COLUMNS, new RandomRows(1).block(10)))
+                .readAll(List.of(
+                        new Column(901, "a", bigint, true),
+                        new Column(902, "b", bigint, true),
+                        new Column(903, "c", bigint, true, Optional.of(seven)),
+                        new Column(904, "d", ColumnType.of(ColumnType.Kind.TEXT), true)));
+
+        assertThat(read.column(1)).isSameAs(read.column(0));
+        assertThat(read.columns().stream().map(ColumnVector::nullCount)).containsExactly(10, 10, 0, 10);
+        assertThat(read.column(2).value(9)).isEqualTo(seven);
+        assertThat(read.column(3)).isNotInstanceOf(LongVector.class);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void singleRowsAndPicksFromSeveralBlocksGiveTheSameFileAsOneBlock(int seed) {
