@@ -3,6 +3,9 @@ package io.tidewater.apply;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.KnownBug;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.log.Pin;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.tidewater.apply.work.Limits;
@@ -123,6 +126,33 @@ class PurgeTest {
 
         assertThat(settled).isNotEmpty();
         assertThat(state().files().keySet()).containsAll(settled);
+    }
+
+    @Test
+    @KnownBug(value = "A lost query node's pins keep log entries with deleted values", failsWith = "metalog/")
+    void deletedValuesLeaveTheEntriesThatALostQueryNodePinned() {
+        assertThat(inBucket(deleteUnderAPin()).values()).isEmpty();
+    }
+
+    @Test
+    void deletedValuesLeaveOnceALostQueryNodesPinsAreDeleted() {
+        Set<String> values = deleteUnderAPin();
+
+        mirror.objects.list("pins/metalog/lost/", "", 10).forEach(pin -> mirror.objects.delete(pin.key()));
+        change(neighbour, Operation.INSERT, 1);
+        pass(Duration.ofMinutes(10));
+
+        assertThat(inBucket(values).values()).isEmpty();
+    }
+
+    private Set<String> deleteUnderAPin() {
+        Metalog.chain(mirror.objects, mirror.clock, Batches.MIRROR)
+                .pin(new Pin.Holder("lost/lock", 4))
+                .moveTo(mirror.batches.lastSlot().next());
+        change(small, Operation.INSERT, 1);
+        change(small, Operation.DELETE, 1);
+        pass(WITHIN);
+        return values(small, new int[] {1}, KEY, NAME, SECRET);
     }
 
     /** The committer changes often, so that a schedule in its memory would never come due. */
