@@ -1,10 +1,10 @@
 package io.tidewater.catalog;
 
-import java.util.List;
-import io.tidewater.table.schema.Column;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
+import io.tidewater.table.schema.Column;
 import java.net.HttpURLConnection;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 

@@ -2,7 +2,6 @@ package io.tidewater.apply.changes;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.LongStream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.tidewater.apply.commit.Staging;
@@ -42,6 +41,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Rewrites stretches of change logs as few large segments that mean the same, in bounded memory. */
@@ -56,7 +56,8 @@ public final class SegmentMerger {
         }
 
         long weight() {
-            return inputs().mapToLong(segment -> SegmentMerger.weight(segment, table)).sum();
+            return inputs().mapToLong(segment -> SegmentMerger.weight(segment, table))
+                    .sum();
         }
 
         LongStream groupBytes() {
@@ -118,7 +119,8 @@ public final class SegmentMerger {
 
         IdentityHashMap<Pass, List<Step>> merged = new IdentityHashMap<>();
         Iterator<List<Step>> outputs = Iterables.concat(bench.compute(
-                        tasks, task -> bench.merge(task.stream().flatMapToLong(Pass::groupBytes), () -> run(task, staging))))
+                        tasks,
+                        task -> bench.merge(task.stream().flatMapToLong(Pass::groupBytes), () -> run(task, staging))))
                 .iterator();
         tasks.forEach(task -> task.forEach(pass -> merged.put(pass, outputs.next())));
         List<List<Step>> results =
@@ -130,7 +132,10 @@ public final class SegmentMerger {
     private List<Pass> plan(int index, Stretch stretch, boolean all, long budget) {
         Predicate<Step> mergeable = step -> step instanceof Segment segment
                 && (all || segment.file().length() < bench.limits().settledBytes());
-        return Tiers.within(budget, stretch.steps(), step -> mergeable.test(step) ? weight((Segment) step, stretch.table()) : budget + 1)
+        return Tiers.within(
+                        budget,
+                        stretch.steps(),
+                        step -> mergeable.test(step) ? weight((Segment) step, stretch.table()) : budget + 1)
                 .stream()
                 .map(steps -> new Pass(
                         index, stretch.table(), steps, mergeable.test(steps.getFirst()) && (all || steps.size() > 2)))

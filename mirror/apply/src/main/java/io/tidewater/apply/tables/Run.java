@@ -1,8 +1,8 @@
 package io.tidewater.apply.tables;
 
-import io.tidewater.table.schema.Column;
 import io.tidewater.apply.work.Inputs;
 import io.tidewater.table.key.KeyRange;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.TargetFile;
 import java.util.ArrayList;

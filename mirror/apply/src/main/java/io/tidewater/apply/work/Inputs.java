@@ -1,6 +1,5 @@
 package io.tidewater.apply.work;
 
-import io.tidewater.table.schema.Column;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
@@ -8,6 +7,7 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.Extent;
 import java.util.ArrayList;
 import java.util.Arrays;

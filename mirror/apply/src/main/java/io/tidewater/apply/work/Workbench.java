@@ -2,7 +2,6 @@ package io.tidewater.apply.work;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.LongStream;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The means of one apply node. */

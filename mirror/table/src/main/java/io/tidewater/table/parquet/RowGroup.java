@@ -1,19 +1,19 @@
 package io.tidewater.table.parquet;
 
-import io.tidewater.table.schema.ColumnType;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
