@@ -7,7 +7,7 @@
 
 **Cause.** These tables are described at the commit, by a deferred trigger. A notice needs a receipt, and a read-only transaction can write none.
 
-**Fix.** The trigger does nothing in a read-only transaction, so its row in `commit_hook` is committed. Capture takes such rows each second and describes their tables, as it does when the trigger finds a table locked.
+**Fix.** The trigger does nothing in a read-only transaction, so its row in `at_commit` is committed. Capture takes such rows each second and describes their tables, as it does when the trigger finds a table locked.
 
 **Test.** `ApplicationWinsTest.aTransactionCanTurnReadOnlyAfterAGrant`.
 

@@ -12,7 +12,6 @@ import io.tidewater.postgres.database.SlotLease;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -280,29 +279,6 @@ class InstallationTest extends OnEachVersion {
             writing.execute("COMMIT");
 
             assertThatCode(drop::get).doesNotThrowAnyException();
-        }
-    }
-
-    @Test
-    @KnownBug(value = "The upgrade alters a table that pg_dump has locked", failsWith = "the upgrade has ended")
-    void anUpgradeDoesNotWaitForADump() throws Exception {
-        rig.install();
-        Database database = Database.of(rig.config());
-        rig.sql("ALTER TABLE %s.commit_hook DROP types".formatted(database.name())); // As 0.3.0 has it.
-        try (Link link = database.connect();
-                Connection dump = rig.connect();
-                var locking = dump.createStatement()) {
-            locking.execute("BEGIN; LOCK %s.commit_hook IN ACCESS SHARE MODE".formatted(database.name()));
-            var upgrade = new FutureTask<>(() -> Installation.install(link, rig.config()), true);
-            Thread.ofVirtual().start(upgrade);
-            Eventually.until(
-                    "it ends or waits",
-                    () -> upgrade.isDone() || !rig.query(WAITING).isEmpty());
-            boolean ended = upgrade.isDone();
-            locking.execute("ROLLBACK");
-            upgrade.get();
-
-            assertThat(ended).as("the upgrade has ended").isTrue();
         }
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
@@ -40,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeTest extends OnEachVersion {
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})
-    void aReleasedInstallationIsUpdatedWithoutACopy(String release) throws IOException {
+    void aReleasedInstallationIsUpdatedWithoutACopy(String release) throws IOException, SQLException {
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); INSERT INTO t VALUES (1, 'a', 1234)",
                 "CREATE TABLE bag (n int NOT NULL UNIQUE); ALTER TABLE bag REPLICA IDENTITY USING INDEX bag_n_key",
@@ -53,11 +54,13 @@ class UpgradeTest extends OnEachVersion {
         rig.sql(
                 "UPDATE t SET v = 'b'; ALTER TABLE t RENAME pin TO code; ALTER TABLE t ADD pin int",
                 "CREATE TABLE later (id int); INSERT INTO later VALUES (1); INSERT INTO p VALUES (1)");
+        upgradeBesideADump();
+        rig.stopCapture();
         rig.startCapture();
         Eventually.until(
                 "the old tables are gone",
                 () -> rig.query("SELECT tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'")
-                        .equals(List.of("commit_hook", "receipts", "scratch", "view_locks")));
+                        .equals(List.of("at_commit", "commit_hook", "receipts", "scratch", "view_locks")));
 
         rig.sql(
                 "ALTER TABLE t ADD n int DEFAULT 5",
@@ -80,7 +83,7 @@ class UpgradeTest extends OnEachVersion {
     }
 
     @Test
-    void theInstallationOfTheThirdReleaseIsMendedWithoutACopy() throws IOException {
+    void theInstallationOfTheThirdReleaseIsMendedWithoutACopy() throws IOException, SQLException {
         Roles.create(rig);
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); INSERT INTO t VALUES (1, 'a', 1234)",
@@ -105,8 +108,7 @@ class UpgradeTest extends OnEachVersion {
         }
         // Its notices have no receipts.
         rig.sql("ALTER TABLE t RENAME pin TO code; ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET v = 'b'");
-        rig.startCapture();
-        Eventually.until("capture serves", () -> rig.report().serving());
+        upgradeBesideADump();
 
         Roles.as(
                 rig,
@@ -234,6 +236,21 @@ class UpgradeTest extends OnEachVersion {
             link.run("COMMIT");
         }
         forgetTies();
+    }
+
+    /** Starts capture while Tidewater's own tables are locked as by {@code pg_dump}, until it has described every table. */
+    private void upgradeBesideADump() throws SQLException {
+        List<String> tables = rig.query("SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'");
+        try (Connection dump = rig.connect();
+                var locking = dump.createStatement()) {
+            locking.execute("BEGIN; LOCK %s IN ACCESS SHARE MODE".formatted(String.join(", ", tables)));
+            rig.startCapture();
+            Eventually.until("capture serves beside the dump", () -> rig.report().serving());
+            try (Link link = Database.of(rig.config()).connect()) {
+                Installation.announce(link, List.of(), _ -> {});
+                Installation.endListing(link, table -> fail("It waits for " + table));
+            }
+        }
     }
 
     /** No release stored them, and they would tell that a table has just left the publication. */

@@ -147,7 +147,7 @@ BEGIN
     -- DETACH PARTITION CONCURRENTLY hides the rows in a first commit, and fires ddl_command_end only in its second.
     -- It cannot run inside another statement, where a deferred trigger may be forbidden.
     IF NOT nested AND statement ~* 'detach.*concurrently' AND @mirror@.message_prefix() IS NOT NULL THEN
-      INSERT INTO @mirror@.commit_hook DEFAULT VALUES;
+      INSERT INTO @mirror@.at_commit DEFAULT VALUES;
     END IF;
   END IF;
 END $$;

@@ -186,7 +186,7 @@ BEGIN
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
   IF event = 'ddl_command_end' AND tag = 'ALTER TYPE' AND statement ~* 'rename' AND @mirror@.message_prefix() IS NOT NULL THEN
     -- Until the commit, others may give further tables this type, under its old labels.
-    INSERT INTO @mirror@.commit_hook (relations, types)
+    INSERT INTO @mirror@.at_commit (relations, types)
     SELECT named, ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_type'::regclass);
   END IF;
   IF named = '{}' THEN
@@ -195,18 +195,57 @@ BEGIN
     PERFORM @mirror@.retire_publication();
   ELSIF tag IN ('GRANT', 'REVOKE') OR tag = 'ALTER TYPE' AND statement ~* 'add[[:space:]]+value' AND statement !~* 'rename|attribute' THEN
     -- These lock no table themselves, so ours must not be held for the rest of the transaction.
-    INSERT INTO @mirror@.commit_hook VALUES (named);
+    INSERT INTO @mirror@.at_commit VALUES (named);
     PERFORM @mirror@.announce_view(oid, 'kept') FROM pg_class WHERE oid = ANY (named) AND relkind = 'v' AND tag <> 'ALTER TYPE';
   ELSE
     PERFORM @mirror@.announce(root) FROM @mirror@.affected_by(named) root;
     -- Whoever renames a label meanwhile cannot see a column that is not committed, so its table is described once more.
-    INSERT INTO @mirror@.commit_hook SELECT array_agg(DISTINCT attrelid) FROM pg_attribute
+    INSERT INTO @mirror@.at_commit SELECT array_agg(DISTINCT attrelid) FROM pg_attribute
     WHERE attrelid = ANY (named) AND CASE WHEN atttypid >= 16384 AND attinhcount = 0
       THEN xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))) AND @mirror@.spellings(ARRAY[atttypid])::jsonb <> '{}' END
     HAVING count(*) > 0;
   END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION @mirror@.on_commit () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+DECLARE hook @mirror@.at_commit := jsonb_populate_record(NULL::@mirror@.at_commit, to_jsonb(NEW));
+BEGIN
+  -- It has turned read-only since, and can write no receipt. Its row stays, for left_at_commit.
+  IF current_setting('transaction_read_only')::boolean THEN RETURN NULL; END IF;
+  EXECUTE format('DELETE FROM %s WHERE ctid = $1', TG_RELID::regclass) USING NEW.ctid;
+  IF hook.types IS NOT NULL THEN
+    hook.relations := ARRAY(SELECT unnest(@mirror@.users_of(hook.types)) EXCEPT SELECT unnest(hook.relations));
+  END IF;
+  IF hook.relations IS NOT NULL THEN
+    PERFORM @mirror@.announce_unless_locked(root) FROM @mirror@.affected_by(hook.relations) root;
+    RETURN NULL;
+  END IF;
+  PERFORM @mirror@.announce(root) FROM @mirror@.affected_by(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhdetachpending)) root;
+  RETURN NULL;
+END $$;
+
+-- For capture: the tables that on_commit could not announce.
+CREATE OR REPLACE FUNCTION @mirror@.left_at_commit () RETURNS SETOF oid LANGUAGE sql AS $$
+  WITH hooks AS (DELETE FROM @mirror@.at_commit RETURNING *)
+  SELECT root FROM hooks, @mirror@.affected_by(relations || @mirror@.users_of(types)) root
+$$;
+
+DO $$
+DECLARE hooks regclass;
+BEGIN
+  FOREACH hooks IN ARRAY '{@mirror@.at_commit, @mirror@.commit_hook}'::regclass[] LOOP
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = hooks AND tgname = 'on_commit') THEN
+      EXECUTE format('CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON %s INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION @mirror@.on_commit()', hooks);
+      EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER on_commit', hooks);
+    END IF;
+  END LOOP;
+END $$;
+
+-- This comes last, so that the event triggers ignore the DDL above.
 -- It runs under the caller's search path, which it passes on. So every name here, operators too, must be qualified.
 CREATE OR REPLACE FUNCTION @mirror@.on_ddl () RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
@@ -224,38 +263,5 @@ BEGIN
     PERFORM @mirror@.before_ddl(TG_TAG, statement, nested, pg_catalog.current_schemas(true), pg_catalog.current_setting('search_path'));
   ELSE
     PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);
-  END IF;
-END $$;
-
-CREATE OR REPLACE FUNCTION @mirror@.on_commit () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-SET
-  search_path = pg_catalog,
-  pg_temp AS $$
-BEGIN
-  -- It has turned read-only since, and can write no receipt. Its row stays, for left_at_commit.
-  IF current_setting('transaction_read_only')::boolean THEN RETURN NULL; END IF;
-  DELETE FROM @mirror@.commit_hook WHERE ctid = NEW.ctid;
-  IF NEW.types IS NOT NULL THEN
-    NEW.relations := ARRAY(SELECT unnest(@mirror@.users_of(NEW.types)) EXCEPT SELECT unnest(NEW.relations));
-  END IF;
-  IF NEW.relations IS NOT NULL THEN
-    PERFORM @mirror@.announce_unless_locked(root) FROM @mirror@.affected_by(NEW.relations) root;
-    RETURN NULL;
-  END IF;
-  PERFORM @mirror@.announce(root) FROM @mirror@.affected_by(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhdetachpending)) root;
-  RETURN NULL;
-END $$;
-
--- For capture: the tables that on_commit could not announce.
-CREATE OR REPLACE FUNCTION @mirror@.left_at_commit () RETURNS SETOF oid LANGUAGE sql AS $$
-  WITH hooks AS (DELETE FROM @mirror@.commit_hook RETURNING *)
-  SELECT root FROM hooks, @mirror@.affected_by(relations || @mirror@.users_of(types)) root
-$$;
-
-DO $$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = '@mirror@.commit_hook'::regclass AND tgname = 'on_commit') THEN
-    CREATE CONSTRAINT TRIGGER on_commit AFTER INSERT ON @mirror@.commit_hook INITIALLY DEFERRED
-      FOR EACH ROW EXECUTE FUNCTION @mirror@.on_commit();
-    ALTER TABLE @mirror@.commit_hook ENABLE ALWAYS TRIGGER on_commit;
   END IF;
 END $$;

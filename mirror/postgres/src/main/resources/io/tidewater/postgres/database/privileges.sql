@@ -10,6 +10,7 @@ BEGIN
       -- A migration may create a table's triggers again, the guard among them.
       ('EXECUTE', 'FUNCTION @mirror@.guard()', 'PUBLIC'),
       -- pg_dump locks and reads every table.
+      ('SELECT', 'TABLE @mirror@.at_commit', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.commit_hook', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.receipts', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.scratch', 'PUBLIC'),
@@ -38,7 +39,7 @@ END $$;
 DO $$
 DECLARE own regclass;
 BEGIN
-  FOREACH own IN ARRAY '{@mirror@.commit_hook, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
+  FOREACH own IN ARRAY '{@mirror@.at_commit, @mirror@.commit_hook, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
     IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = own AND tgname = 'refuse') THEN
       EXECUTE format('CREATE TRIGGER refuse BEFORE INSERT OR UPDATE OR DELETE ON %s
         WHEN (NOT has_schema_privilege(%L, %L)) EXECUTE FUNCTION @mirror@.refuse()', own, '@mirror@', 'CREATE');

@@ -54,11 +54,7 @@ BEGIN
 END $$;
 
 -- Inserting a row makes on_commit run when the transaction commits, which deletes it.
-CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.at_commit (relations oid[], types oid[]);
 
--- Altering it waits for whoever has read it.
-DO $$ BEGIN
-  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = '@mirror@.commit_hook'::regclass AND attname = 'types') THEN
-    ALTER TABLE @mirror@.commit_hook ADD IF NOT EXISTS relations oid[], ADD types oid[];
-  END IF;
-END $$;
+-- The same for the functions of versions up to 0.3.0, and the lock of whoever installs. Altering it would wait for pg_dump.
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
