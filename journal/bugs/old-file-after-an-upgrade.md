@@ -6,12 +6,14 @@
 
 **Cause.** The history of choices began with the one in force at the upgrade, so none in it lacked the pattern.
 
-**Fix.** When capture finds a stored catalog without that history, it adds the default choice, which leaves nothing out.
+**Fix.** When capture finds a stored catalog without that history, it adds a choice that stands for any. A file without a revision may then let in nothing more.
 
 **Test.** `LastingExclusionsTest.inAnotherDatabaseAColumnIsFoundByItsName`, without a record, failed before.
 
-**Cost.** Lifting any exclusion from before the upgrade by editing the file needs a higher `source.revision`, and so does setting `source.tables` back to `*`.
+**Failed tries.** Adding only the default choice guarded the exclusions, but not a pattern that had been removed from `source.tables` or `source.allow_columns`. Which ones were removed is stored nowhere.
 
-**What stays.** A pattern that was removed from `source.tables` or `source.allow_columns` under 0.3.0 is not known. To refuse it would mean refusing every addition to those lists. Nor is an old file recognized at the upgrade's own first start.
+**Cost.** After an upgrade, letting in anything by editing the file needs a higher `source.revision`, once. `up --set` raises it by itself.
+
+**What stays.** The file of the upgrade's own first start is taken for the present one.
 
 **Tried to break it.** After an upgrade from 0.3.0, a file that lifts an exclusion was refused. A restart, a further table and a lift by `--set` were accepted.

@@ -16,6 +16,6 @@ Release 0.3.0 cannot read a file that has the setting.
 
 **Not taken.** The file's time changes with each copy. The node's folder does not know whether the file was edited or put back.
 
-**What stays.** Choices that were replaced under 0.3.0 or earlier are not known, and [the defaults stand in for them](old-file-after-an-upgrade.md).
+**What stays.** Choices that were replaced under 0.3.0 or earlier are not known, and [any file without a revision counts as one](old-file-after-an-upgrade.md).
 
 **Tried to break it.** Replacing an exclusion by a wider pattern [was refused too](wider-exclusion-refused.md). An exclusion that was made under 0.3.0 [was still lifted](old-file-after-an-upgrade.md).

@@ -9,6 +9,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.database.ChoiceHistory;
 import io.tidewater.postgres.database.Database;
@@ -189,12 +190,22 @@ class LastingExclusionsTest extends OnEachVersion {
             assertThat(Exclusions.withheld(link)).singleElement().asString().contains(": public.users.legacy.");
 
             // Without a record, there may have been a file from before the exclusion.
+            String excluded = rig.config().get(Settings.SOURCE_EXCLUDE_COLUMNS);
             rig.set("source.exclude_columns", "");
             assertThat(
                             catchThrowable(() -> ChoiceHistory.inDatabase(link).refuseOldFile(rig.config()))
                                     instanceof UserError)
                     .as("a file without the exclusion is refused")
                     .isEqualTo(!hasRecord);
+
+            // Or one with a pattern that has been removed since.
+            rig.set("source.exclude_columns", excluded);
+            rig.set("source.allow_columns", "users.legacy");
+            assertThat(catchThrowable(() -> ChoiceHistory.inDatabase(link).refuseOldFile(rig.config())) instanceof UserError)
+                    .as("a file that allows more is refused")
+                    .isEqualTo(!hasRecord);
+            rig.set("source.revision", "2");
+            ChoiceHistory.inDatabase(link).refuseOldFile(rig.config());
         }
     }
 

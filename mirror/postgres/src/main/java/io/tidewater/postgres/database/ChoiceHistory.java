@@ -29,6 +29,9 @@ import java.util.stream.Collectors;
  */
 public record ChoiceHistory(
         Attributes present, List<Attributes> all, BiFunction<Setting<String>, String, List<String>> keptOut) {
+    /** Stands for the choices that versions up to 0.3.0 replaced without a record. Their files have no revision. */
+    static final Attributes UNKNOWN = Attributes.of(Map.of("unknown", "true"));
+
     private static final ChoiceHistory NONE = new ChoiceHistory(Attributes.NONE, List.of(), (_, _) -> List.of());
 
     public static ChoiceHistory inMirror(Catalog.Stored catalog) {
@@ -75,9 +78,10 @@ public record ChoiceHistory(
                 .mapToLong(choice -> Settings.SOURCE_REVISION.parse(text(choice, Settings.SOURCE_REVISION)))
                 .max()
                 .orElse(0);
-        Set<String> undone = Sets.intersection(
-                openings(Exclusions.choice(config)),
-                all.stream().flatMap(choice -> openings(choice).stream()).collect(Collectors.toSet()));
+        Set<String> undone = openings(Exclusions.choice(config));
+        if (Exclusions.choice(config).get(Settings.SOURCE_REVISION.name()).isPresent() || !all.contains(UNKNOWN)) {
+            undone.retainAll(all.stream().flatMap(choice -> openings(choice).stream()).collect(Collectors.toSet()));
+        }
         if (!undone.isEmpty() && config.get(Settings.SOURCE_REVISION) <= highest) {
             throw new UserError(
                     "The cluster's file may be an old one, and would let in what has since been left out: %s. Use the present file. If the change is meant, set %s to %d."

@@ -84,7 +84,7 @@ public final class Exclusions {
             }
         }
         if (!record.containsKey("choices") && !catalog.equals(Catalog.Stored.EMPTY)) {
-            memory.putArray("choices").addObject(); // Nor did it keep those, so any narrowing may have come later.
+            memory.putArray("choices").addPOJO(ChoiceHistory.UNKNOWN);
         }
         if (record.containsKey("excluded_columns") || catalog.tables().isEmpty()) {
             // Installing again has taken the patterns on trust, and a new store has no record that vouches for them.
