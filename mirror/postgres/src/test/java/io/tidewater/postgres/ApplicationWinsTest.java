@@ -450,6 +450,33 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
+    void updatesGoOnAfterDdlUnderAnOldSnapshotHasTakenTheIdentityAway() throws SQLException {
+        Map<String, String> changes = Map.of(
+                "keyless", "ALTER TABLE keyless DROP CONSTRAINT keyless_pkey",
+                "nothing", "ALTER TABLE nothing REPLICA IDENTITY NOTHING",
+                "parted", "ALTER TABLE part REPLICA IDENTITY NOTHING");
+        rig.sql("""
+                CREATE TABLE keyless (id int PRIMARY KEY, v int); CREATE TABLE nothing (LIKE keyless INCLUDING ALL);
+                CREATE TABLE parted (LIKE keyless INCLUDING ALL) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT""");
+        changes.keySet().forEach(table -> rig.sql("INSERT INTO %s VALUES (1, 1)".formatted(table)));
+        rig.start();
+        rig.stopCaptureButKeepItsDisk();
+        for (Map.Entry<String, String> change : changes.entrySet()) {
+            String update = "UPDATE %s SET v = v + 1".formatted(change.getKey());
+            try (Connection old = rig.connect()) {
+                old.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+                rig.sql("GRANT SELECT ON %s TO PUBLIC".formatted(change.getKey()));
+                old.createStatement().execute("%s; %s; COMMIT".formatted(change.getValue(), update));
+            }
+            rig.sql(update);
+        }
+        rig.startCapture();
+        rig.assertMirrored();
+        changes.keySet().forEach(table -> rig.sql("UPDATE %s SET id = 2".formatted(table)));
+        rig.assertMirrored();
+    }
+
+    @Test
     void aTableThatLeavesTheRolesReachIsLetGoOrNamed() throws IOException {
         Roles.install(rig, false);
         Roles.as(

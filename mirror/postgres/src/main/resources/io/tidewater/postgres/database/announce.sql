@@ -104,6 +104,24 @@ BEGIN
         THEN pg_relation_size(relation) = 0 AND @mirror@.is_published(relation) END));
 END $$;
 
+-- For a table that could not be prepared: its updates would fail if this transaction has left it published without an identity.
+-- Only DDL under an exclusive lock can do that. The functions here read the newest catalog.
+CREATE OR REPLACE FUNCTION @mirror@.keep_updatable (root oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  leaf oid;
+  listed oid[];
+BEGIN
+  FOR leaf IN SELECT relation FROM pg_locks WHERE CASE WHEN locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock'
+    THEN coalesce(pg_partition_root(relation), relation) = root AND pg_relation_filenode(relation) IS NOT NULL END
+  LOOP
+    listed := ARRAY(SELECT id FROM (SELECT leaf UNION SELECT relid::oid FROM pg_partition_ancestors(leaf)) line(id) WHERE @mirror@.is_listed_now(id));
+    CONTINUE WHEN listed = '{}';
+    CONTINUE WHEN pg_get_replica_identity_index(leaf) IS NOT NULL
+      OR (EXISTS (SELECT FROM pg_class WHERE oid = leaf AND relreplident = 'f' AND xmax = '0') AND NOT @mirror@.has_virtual_column(root));
+    PERFORM @mirror@.take_out(id) FROM unnest(listed) id;
+  END LOOP;
+END $$;
+
 -- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
 CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE notice json;
@@ -120,6 +138,7 @@ BEGIN
     WHEN OTHERS THEN
       notice := NULL;
     END;
+    IF notice IS NULL THEN PERFORM @mirror@.keep_updatable(root); END IF;
   END IF;
   PERFORM @mirror@.emit(coalesce(notice, json_build_object('kind', 'rewritten', 'oid', root::bigint)));
 END $$;

@@ -33,11 +33,19 @@ BEGIN
 END $$;
 
 -- Takes a table out of the publication. If it belongs there, it is put back and copied.
+CREATE OR REPLACE FUNCTION @mirror@.take_out (relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE mark tid := @mirror@.begin_own_ddl();
+BEGIN
+  PERFORM @mirror@.lock_publication(true);
+  EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', relation);
+  PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', relation::bigint));
+  PERFORM @mirror@.end_own_ddl(mark);
+END $$;
+
+-- The same before a statement that needs it.
 -- A function may run with more rights than its caller has. So a table that surely is the statement's own counts for anyone.
 CREATE OR REPLACE FUNCTION @mirror@.stand_aside (relation regclass, surely boolean) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  mark tid;
-  is_member boolean;
+DECLARE is_member boolean;
 BEGIN
   is_member := EXISTS (SELECT FROM pg_class WHERE oid = relation AND pg_has_role(session_user, relowner, 'MEMBER'));
   -- An old snapshot may not show the owner, who has every grant option.
@@ -51,11 +59,7 @@ BEGIN
     RETURN;
   END IF;
   IF NOT is_member THEN INSERT INTO @mirror@.scratch VALUES (relation); END IF;
-  mark := @mirror@.begin_own_ddl();
-  PERFORM @mirror@.lock_publication(true);
-  EXECUTE format('ALTER PUBLICATION @mirror@ DROP TABLE ONLY %s', relation);
-  PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', relation::bigint));
-  PERFORM @mirror@.end_own_ddl(mark);
+  PERFORM @mirror@.take_out(relation);
 END $$;
 
 -- PostgreSQL has by now checked the right to alter the statement's own table. No other may have stood aside for a stranger.

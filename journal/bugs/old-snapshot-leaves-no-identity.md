@@ -1,0 +1,13 @@
+# DDL under an old snapshot left a table without a replica identity
+
+**Found by** a tester (a model) who read [the fix for old snapshots](trigger-fails-under-an-old-snapshot.md).
+
+**How it showed.** A transaction under `REPEATABLE READ` dropped a primary key after another's `GRANT` on the table. The application's updates then got `55000` until capture had prepared the table.
+
+**Cause.** Such a transaction leaves the table to capture, and it stayed published meanwhile.
+
+**Fix.** If the newest catalog does not show an identity, the table leaves the publication. Capture puts it back for the copy that it needs anyway.
+
+**Test.** `ApplicationWinsTest.updatesGoOnAfterDdlUnderAnOldSnapshotHasTakenTheIdentityAway` failed before.
+
+**Cost.** That DDL waits for the publication's lock, and holds it until its commit.
