@@ -12,4 +12,4 @@
 
 **Cost.** A standby that takes over before the command has the lock must be stopped by hand.
 
-**Tried to break it.** Beside a second capture node it refused three times of three, and removed nothing. It does not say that it leaves the local node stopped.
+**Tried to break it.** Beside a second capture node it refused three times of three, and removed nothing. It did not say that it left the local node stopped. Now it names what it has stopped, and `PostgresIT` checks that. It cannot refuse first, since a node that stands by holds no lock until the local one has gone.

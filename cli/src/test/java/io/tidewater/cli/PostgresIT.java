@@ -14,6 +14,7 @@ import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestMinio;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
@@ -80,12 +81,14 @@ class PostgresIT {
 
                 assertCharsOrderByTheirBytes(cluster, source);
                 assertUpOutwaitsAGapInServing(cluster);
+                assertVerifyOutwaitsANewCopy(cluster, source);
 
                 assertARunningCaptureTakesUpAnExclusion(cluster, source, live);
 
                 assertThat(cluster.run("status", "--json").out())
                         .containsPattern("(?s)(\"highest_position\"\\s*:\\s*[1-9].*){3}");
 
+                assertARefusedUninstallSaysWhatItStopped(cluster, source);
                 assertThat(cluster.run("down").succeeded().out()).contains("keeps holding log");
                 assertInstallKeepsAPatternThatARestoreLacks(cluster, source);
                 assertSlipsAreRefused(cluster, minio, source);
@@ -197,6 +200,35 @@ class PostgresIT {
         var lastStepOfUp = CompletableFuture.runAsync(() -> PostgresMirror.awaitFirstCopy(local));
         cluster.run("start", "capture-1").succeeded();
         lastStepOfUp.join();
+    }
+
+    private static void assertVerifyOutwaitsANewCopy(TestCluster cluster, Connection source) throws SQLException {
+        cluster.local().stop("capture-1");
+        Eventually.until("capture's connections have ended", () -> isEmpty(source, "pg_stat_activity WHERE application_name = 'tidewater'"));
+        TestCluster.rows(source, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+        TestCluster.update(source, "UPDATE pgbench_tellers SET tbalance = tbalance + 1");
+        var verify = CompletableFuture.supplyAsync(() -> cluster.run("verify"));
+        Eventually.until(
+                "it has taken its snapshot",
+                () -> verify.isDone() || !isEmpty(source, "pg_stat_activity WHERE state = 'idle in transaction' AND backend_type = 'client backend' AND backend_xmin IS NOT NULL"));
+        cluster.run("start", "capture-1").succeeded();
+        verify.join().succeeded();
+    }
+
+    private static boolean isEmpty(Connection source, String rows) {
+        try {
+            return TestCluster.rows(source, "SELECT 1 FROM " + rows).isEmpty();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static void assertARefusedUninstallSaysWhatItStopped(TestCluster cluster, Connection source)
+            throws SQLException {
+        // As a capture node on another host does when it takes over.
+        TestCluster.rows(source, "SELECT pg_advisory_lock(hashtextextended(pubname, 0)) FROM pg_publication");
+        assertThat(cluster.run("postgres uninstall").err()).contains("still runs", "has stopped capture-1");
+        TestCluster.rows(source, "SELECT pg_advisory_unlock_all()");
     }
 
     private static void assertInstallKeepsAPatternThatARestoreLacks(TestCluster cluster, Connection source)

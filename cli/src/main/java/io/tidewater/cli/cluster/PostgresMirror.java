@@ -96,13 +96,24 @@ public final class PostgresMirror {
     public static boolean uninstall(LocalCluster cluster) {
         try (Link link = Primaries.sole(cluster.config()).connect()) {
             Dependents.requireNone(link);
-            stopCapture(cluster);
+            List<String> stopped = stopCapture(cluster);
+            if (!stopped.isEmpty()) {
+                System.err.printf(
+                        "This command has stopped %s. If it fails, `tidewater up` resumes the mirror.%n",
+                        String.join(" and ", stopped));
+            }
             return Installation.uninstall(link, System.err::println);
         }
     }
 
-    private static void stopCapture(LocalCluster cluster) {
-        cluster.config().nodes(Role.CAPTURE).forEach(node -> cluster.stop(node.name()));
+    /** Returns the names of those that ran. */
+    private static List<String> stopCapture(LocalCluster cluster) {
+        List<String> running = cluster.config().nodes(Role.CAPTURE).stream()
+                .map(node -> node.name())
+                .filter(name -> cluster.process(name).isPresent())
+                .toList();
+        running.forEach(cluster::stop);
+        return running;
     }
 
     /** Starts the cluster. A capture node that runs with another choice of tables and columns is restarted. */

@@ -14,6 +14,7 @@ import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.RowDigest;
+import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -94,22 +95,37 @@ public final class Verifier {
     }
 
     private static Result verifyPostgres(ClusterConfig config, ObjectStore store, ExactReader reader) {
-        try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {
-            long position = PostgresCaptureNode.positionOf(source.endOfLog(), config, store);
-            Snapshot snapshot = snapshotAt(reader, position);
-            var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshot));
-            Thread.ofPlatform().daemon().start(mirrored);
-            Map<String, RowDigest> digests = source.compute(snapshot.tables()).entrySet().stream()
-                    .collect(Collectors.toMap(table -> name(table.getKey()), Map.Entry::getValue));
-            Map<String, Set<String>> miscomputed =
-                    snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::miscomputed));
-            return new Result(
-                    List.of(position),
-                    compare(List.of(position), digests, join(mirrored)).tables().stream()
-                            .map(it -> new TableResult(
-                                    it.name(), it.source(), it.mirror(), miscomputed.getOrDefault(it.name(), Set.of())))
-                            .toList());
+        while (true) {
+            Optional<SourceCursor> before = PostgresCaptureNode.lastPublished(config, store);
+            try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {
+                long position = PostgresCaptureNode.positionOf(source.endOfLog(), config, store);
+                // If the log has gone back, only capture's next commit shows that.
+                before.filter(cursor -> cursor.position().value() >= position)
+                        .ifPresent(cursor -> snapshotAt(reader, cursor.position().value() + 1));
+                Snapshot snapshot = snapshotAt(reader, position);
+                // A new copy of everything appears in one commit. The positions that it skips have the old rows.
+                if (PostgresCaptureNode.lastPublished(config, store)
+                        .map(SourceCursor::historyHash)
+                        .equals(before.map(SourceCursor::historyHash))) {
+                    return compare(position, source, reader, snapshot);
+                }
+            }
         }
+    }
+
+    private static Result compare(long position, SourceDigests source, ExactReader reader, Snapshot snapshot) {
+        var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshot));
+        Thread.ofPlatform().daemon().start(mirrored);
+        Map<String, RowDigest> digests = source.compute(snapshot.tables()).entrySet().stream()
+                .collect(Collectors.toMap(table -> name(table.getKey()), Map.Entry::getValue));
+        Map<String, Set<String>> miscomputed =
+                snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::miscomputed));
+        return new Result(
+                List.of(position),
+                compare(List.of(position), digests, join(mirrored)).tables().stream()
+                        .map(it -> new TableResult(
+                                it.name(), it.source(), it.mirror(), miscomputed.getOrDefault(it.name(), Set.of())))
+                        .toList());
     }
 
     static Snapshot snapshotAt(ExactReader reader, long position) {

@@ -16,6 +16,7 @@ import io.tidewater.postgres.database.LogBound;
 import io.tidewater.postgres.database.OtherMirror;
 import io.tidewater.postgres.database.RecordedChoice;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceCursor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -106,6 +107,11 @@ public final class PostgresCaptureNode implements Node {
                 + Bookmark.newestCursor(config, store)
                         .map(cursor -> Bookmark.of(cursor).positionShift())
                         .orElse(0L);
+    }
+
+    /** Its history changes with each new copy of everything. */
+    public static Optional<SourceCursor> lastPublished(ClusterConfig config, ObjectStore store) {
+        return Bookmark.newestCursor(config, store);
     }
 
     /** The choice of tables and columns under which the mirror last published, as far as the store tells. */
