@@ -1,4 +1,4 @@
-# Three more kinds of unseen DDL left wrong rows
+# More kinds of unseen DDL left wrong rows
 
 **Found by** a tester (a model) who read the fix of [W12](w12-small-silent-differences.md). All need `event_triggers = off`, and `status` stayed healthy.
 
@@ -7,13 +7,16 @@
 | A rewrite after ordinary DDL on that column, in one transaction | A column's stamp is the id of its writer, which a second write leaves as it is. The new file passed for a `VACUUM FULL`. | A column is refilled if the transaction that defined it also made a file that no notice explains. |
 | An update of the key under another replica identity | The old key was not logged, so the old row stayed. | The stream says which columns are the identity. If they lack the key, the table is copied again. |
 | A partition that is left unlogged | The outline looked only at the root. | It looks at the leaves too, and the table leaves the mirror. |
-| A partition that is unlogged for a while | The publication lists only the root, so PostgreSQL allows it. The new file passed for a `VACUUM FULL`. | In part: after a partition's unexplained new file, the audit compares the whole table, and copies it if it differs. |
+| A partition that is unlogged for a while | The publication lists only the root, so PostgreSQL allows it. The new file passed for a `VACUUM FULL`. | The table is copied again if the partition's table for large values is newer than its file, which only `ALTER TABLE` brings about. If it has none, the audit compares the whole table. |
+| A rewrite between a `TRUNCATE` and ordinary DDL, in one transaction | The `TRUNCATE` explained any new file. | It explains none that the description finds rebuilt. |
 
-**Tests.** In `MigrationTest`: `ddlDoesNotHideAnUnseenRewriteLaterInItsTransaction`, `anUpdateUnderAnotherIdentityThatWentUnseenLeavesNoSurplusRow`, `aPartitionThatIsMadeUnloggedUnseenTakesItsTableAway` and `aPartitionThatWasUnloggedForAWhileIsRepaired`.
+**Tests.** In `MigrationTest`: `ddlDoesNotHideAnUnseenRewriteLaterInItsTransaction`, `anUpdateUnderAnotherIdentityThatWentUnseenLeavesNoSurplusRow`, `aPartitionThatIsMadeUnloggedUnseenTakesItsTableAway`, `aPartitionThatWasUnloggedForAWhileIsNotServedAtTheNextCommit` and `oneWithoutLargeValuesIsRepaired`.
 
-**What remains.** The old rows are served until that comparison ends (`aPartitionThatWasUnloggedForAWhileIsNotServedAtTheNextCommit`, a known bug). It is not made for a partition without an index, whose rewrite the catalog cannot tell from a `TRUNCATE` that the stream has yet to bring.
-A further new file hides the first kind if it comes before capture has looked (`norDoesAVacuumAfterThatTransaction`, a known bug).
+**What remains.** A partition without a table for large values has the same catalog after that as after `VACUUM FULL`. Its old rows are served until the comparison ends (`andIsNotServedMeanwhile`, a known bug). So they are if a later statement gives any partition a further file, or ordinary DDL describes it, before capture has looked.
+A further new file hides the first kind if it comes before capture has looked (`norDoesAVacuumAfterThatTransaction`, a known bug). The stream and the catalog are then the same as after the ordinary DDL and a `VACUUM FULL` alone. Nor does a table that has been dropped leave anything to look at (`norDoesTheDropOfItsTable`, a known bug).
 
-**Weighed, and not built.** Copying at once would close a whole table after each `VACUUM FULL` of one partition. A new table for large values shows the rewrite, but not every partition has one. Listing every partition in the publication would make PostgreSQL refuse the statement, but creating a partition would then lock the publication.
+**Failed tries.** Copying also when a partition without large values may have been rebuilt closed that gap, if it had an index. But `VACUUM FULL` of one such partition then restarted the whole table and its feed, which `RefillTest.seededRewritesBesideWritesUpkeepAndCrashesMatchTheSource` forbids.
 
-**Cost.** `VACUUM FULL` or `CLUSTER` of a partition has its table read once more, while it is served. A `TRUNCATE`, `CLUSTER` or `SET TABLESPACE` after DDL on a column, in one transaction, can have that column refilled.
+**Weighed, and not built.** Copying after every new file would close a whole table after each `TRUNCATE` of one partition. The age of the rows would show a rewrite, but reading them takes a lock, for which all commits would wait. Listing every partition in the publication would make PostgreSQL refuse the statement, but creating a partition would then lock the publication.
+
+**Cost.** `VACUUM FULL` or `CLUSTER` of a partition has its table read once more, while it is served. So does a `TRUNCATE` of one with neither an index nor a table for large values. Descriptions have the new field `rebuilt`. A `TRUNCATE`, `CLUSTER` or `SET TABLESPACE` after DDL on a column, in one transaction, can have that column refilled.

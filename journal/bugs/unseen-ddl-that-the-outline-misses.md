@@ -22,5 +22,8 @@ Any write to that row costs a new copy of everything, a change of its owner too.
 **An object that is created, named in a row and dropped between two looks** leaves no trace in the catalog. Nor does a rename in the creating transaction, of a new schema, or one that is undone. The row does, so the source is now asked whether each new value that the stream brings can still be read, and its type is refilled if not. `aRegclassLosesTheNameOfAnObjectThatCaptureNeverSaw` failed before.
 That costs a query for each commit with a new value, and the rows of such a table no longer go ahead of their commit.
 
-**Open.** If another object has taken the name, the stream and the catalog are the same as if the row named that one, since the stream has the name and not the oid (`soDoesOneWhoseNameAnotherHasTaken`, a known bug). Only a refill whenever a row names a new object would be safe, which would make every registry of tables unreadable after each entry.
-Values in composite types, those that a copy reads, and those in a schema that the role may not use are not checked.
+**Another object may have taken the name,** since the stream has the name and not the oid. `NameCheck` now trusts a name only if its object and schema had it before the value was written: they are older than the slot's `catalog_xmin`, or capture saw them before that transaction began. Otherwise the type is refilled. In a schema that the role may not use, names are compared with the catalog's.
+`soDoesOneWhoseNameAnotherHasTaken` and `andOneInASchemaThatTheMirrorMayNotUse` failed before.
+That costs a refill whenever a value first names an object that is under about a minute old, so a registry of new tables is unreadable for a moment after each entry. `aNewObjectHasNoNamesReadAgain` once forbade that, and `andOnlyTheFirstValueThatNamesItDoes` now bounds it. Values are also traced again after each look.
+
+**Open.** Values in composite types and arrays of domains, and those that a copy reads, are not checked (`andOneInACompositeValue`, a known bug). Refilling after each such write would keep a busy table unreadable.

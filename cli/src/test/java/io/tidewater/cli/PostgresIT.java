@@ -204,13 +204,18 @@ class PostgresIT {
 
     private static void assertVerifyOutwaitsANewCopy(TestCluster cluster, Connection source) throws SQLException {
         cluster.local().stop("capture-1");
-        Eventually.until("capture's connections have ended", () -> isEmpty(source, "pg_stat_activity WHERE application_name = 'tidewater'"));
+        Eventually.until(
+                "capture's connections have ended",
+                () -> isEmpty(source, "pg_stat_activity WHERE application_name = 'tidewater'"));
         TestCluster.rows(source, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
         TestCluster.update(source, "UPDATE pgbench_tellers SET tbalance = tbalance + 1");
         var verify = CompletableFuture.supplyAsync(() -> cluster.run("verify"));
         Eventually.until(
                 "it has taken its snapshot",
-                () -> verify.isDone() || !isEmpty(source, "pg_stat_activity WHERE state = 'idle in transaction' AND backend_type = 'client backend' AND backend_xmin IS NOT NULL"));
+                () -> verify.isDone()
+                        || !isEmpty(
+                                source,
+                                "pg_stat_activity WHERE state = 'idle in transaction' AND backend_type = 'client backend' AND backend_xmin IS NOT NULL"));
         cluster.run("start", "capture-1").succeeded();
         verify.join().succeeded();
     }

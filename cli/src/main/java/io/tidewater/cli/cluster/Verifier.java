@@ -101,7 +101,8 @@ public final class Verifier {
                 long position = PostgresCaptureNode.positionOf(source.endOfLog(), config, store);
                 // If the log has gone back, only capture's next commit shows that.
                 before.filter(cursor -> cursor.position().value() >= position)
-                        .ifPresent(cursor -> snapshotAt(reader, cursor.position().value() + 1));
+                        .ifPresent(
+                                cursor -> snapshotAt(reader, cursor.position().value() + 1));
                 Snapshot snapshot = snapshotAt(reader, position);
                 // A new copy of everything appears in one commit. The positions that it skips have the old rows.
                 if (PostgresCaptureNode.lastPublished(config, store)

@@ -284,7 +284,7 @@ final class Follower implements AutoCloseable {
             return;
         }
         copier.atCommit(end);
-        auditor.excludeUnseenDdl(end, changes.writtenNames());
+        auditor.excludeUnseenDdl(end, transaction, changes.writtenNames());
         complete |= changes.hasListed()
                 && (stage == Stage.REBUILDING
                         ? copier.hasOnlyRefusedLeft()

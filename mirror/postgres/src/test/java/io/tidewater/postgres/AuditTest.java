@@ -171,7 +171,7 @@ class AuditTest extends OnEachVersion {
                 return receipts.writers().isEmpty();
             });
 
-            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand, new WrittenNames()))
+            assertThatThrownBy(() -> auditor.excludeUnseenDdl(inHand, 0, new WrittenNames()))
                     .isInstanceOf(ResumeRequest.class);
             assertThat(auditor.repairs()).isZero();
         }

@@ -201,7 +201,9 @@ class LastingExclusionsTest extends OnEachVersion {
             // Or one with a pattern that has been removed since.
             rig.set("source.exclude_columns", excluded);
             rig.set("source.allow_columns", "users.legacy");
-            assertThat(catchThrowable(() -> ChoiceHistory.inDatabase(link).refuseOldFile(rig.config())) instanceof UserError)
+            assertThat(
+                            catchThrowable(() -> ChoiceHistory.inDatabase(link).refuseOldFile(rig.config()))
+                                    instanceof UserError)
                     .as("a file that allows more is refused")
                     .isEqualTo(!hasRecord);
             rig.set("source.revision", "2");

@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** DDL beside other DDL, open writers and copies. No change may be lost over it. */
 class MigrationTest extends OnEachVersion {
     private static final String UPDATE_WHILE_UNLOGGED =
-            "ALTER TABLE part SET UNLOGGED; UPDATE t SET c = 2; ALTER TABLE part SET LOGGED";
+            "ALTER TABLE #_1 SET UNLOGGED; UPDATE # SET c = '2'; ALTER TABLE #_1 SET LOGGED";
 
     private static final String PARTED = """
             CREATE TABLE p (id int PRIMARY KEY, v int) PARTITION BY RANGE (id);
@@ -287,6 +288,7 @@ class MigrationTest extends OnEachVersion {
         Map<String, String> changes = Map.of(
                 "alone", define + rewrite,
                 "between", define + rewrite + "ALTER TABLE # ADD d int",
+                "reloaded", "TRUNCATE #; INSERT INTO # VALUES (2, 2);" + rewrite + "ALTER TABLE # ADD d int",
                 "followed", define + rewrite);
         changes.keySet().forEach(name -> rig.sql(table.replace("#", name)));
         rig.start();
@@ -333,24 +335,54 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    void aPartitionThatWasUnloggedForAWhileIsRepaired() {
-        mirrorAPartition();
-        rig.unannounced(UPDATE_WHILE_UNLOGGED);
-        Eventually.until("the row is new", () -> rig.contents().get("t").equals(List.of("1|2")));
+    void aPartitionThatWasUnloggedForAWhileIsNotServedAtTheNextCommit() {
+        assertThat(readableAfter(UPDATE_WHILE_UNLOGGED, "t", "id int PRIMARY KEY, c text", "bag", "id int, c text"))
+                .isEmpty();
+        rig.assertMirrored();
     }
 
     @Test
-    @KnownBug(value = "A partition that was unlogged for a while passes for vacuumed", failsWith = "its old rows")
-    void aPartitionThatWasUnloggedForAWhileIsNotServedAtTheNextCommit() {
-        mirrorAPartition();
+    void oneWithoutLargeValuesIsRepaired() {
+        readableAfter(UPDATE_WHILE_UNLOGGED, "t", "id int PRIMARY KEY, c int", "bag", "id int, c int");
+        Eventually.until(
+                "the rows are new", () -> rig.contents().equals(Map.of("t", List.of("1|2"), "bag", List.of("1|2"))));
+    }
+
+    @Test
+    @KnownBug(
+            value = "Without a table for large values, its rewrite passes for VACUUM FULL",
+            failsWith = "its old rows")
+    void andIsNotServedMeanwhile() {
+        assertThat(readableAfter(UPDATE_WHILE_UNLOGGED, "t", "id int PRIMARY KEY, c int"))
+                .as("its old rows")
+                .isEmpty();
+    }
+
+    @Test
+    void aPartitionThatIsLoadedAnewKeepsItsTableReadable() {
+        String reload = "TRUNCATE #_1; INSERT INTO # VALUES (2, '2'); ANALYZE #_1";
+        assertThat(readableAfter(reload, "t", "id int, c int", "wide", "id int PRIMARY KEY, c text"))
+                .containsExactlyInAnyOrder("t", "wide");
+        rig.assertMirrored();
+    }
+
+    /** Makes partitioned tables from pairs of a name and columns, and changes each unseen while capture is down. */
+    private List<String> readableAfter(String change, String... namesAndColumns) {
+        List<List<String>> tables = Lists.partition(List.of(namesAndColumns), 2);
+        rig.set("source.audit_interval", "1h");
+        tables.forEach(table -> rig.sql("""
+                CREATE TABLE # (%s) PARTITION BY LIST (id); CREATE TABLE #_1 PARTITION OF # DEFAULT;
+                INSERT INTO # VALUES (1, '1')""".formatted(table.getLast()).replace("#", table.getFirst())));
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
         rig.stopCaptureButKeepItsDisk();
-        rig.unannounced(UPDATE_WHILE_UNLOGGED);
+        tables.forEach(table -> rig.unannounced(change.replace("#", table.getFirst())));
         rig.tick();
         long end = rig.endOfLog();
         rig.startCapture();
         rig.caughtUp();
-        Snapshot then = rig.at(end);
-        assertThat(then.tables()).as("its old rows").noneMatch(table -> MirrorRig.isReadable(then, table));
+        return readableAt(end);
     }
 
     private void mirrorAPartition() {
@@ -552,13 +584,25 @@ class MigrationTest extends OnEachVersion {
 
     @Test
     void aNewObjectHasNoNamesReadAgain() {
-        rig.sql("CREATE TABLE t (r regclass); INSERT INTO t VALUES ('pg_class')");
+        rig.sql("CREATE TABLE t (r regclass, several regtype[], owner regrole); INSERT INTO t VALUES ('pg_class')");
         rig.start();
         int id = MirrorRig.table(rig.settled(), "t").id();
         rig.sql("CREATE TABLE u (id serial PRIMARY KEY, s text)", "CREATE TEMP TABLE brief ()");
         rig.caughtUp();
         rig.sql("DROP TABLE brief", "VACUUM FULL u");
-        rig.sql("CREATE SCHEMA s CREATE SEQUENCE \"a.é\"; INSERT INTO t VALUES ('s.\"a.é\"'), (0), (99), (NULL)");
+        rig.sql(
+                "INSERT INTO t VALUES ('pg_type', '{}', 'postgres'), (0, '{NULL}', 0), (99, '{{int}}', NULL), (NULL, NULL, NULL)");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
+    }
+
+    @Test
+    void andOnlyTheFirstValueThatNamesItDoes() {
+        rig.sql("CREATE TABLE t (r regclass)");
+        rig.start();
+        String insert = "INSERT INTO t VALUES ('s.\"a.é\"')";
+        rig.sql("CREATE SCHEMA s CREATE TABLE \"a.é\" (); " + insert);
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        rig.sql("TRUNCATE s.\"a.é\"", insert);
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
     }
 
@@ -584,12 +628,43 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "The log has only an object's name, which another has taken", failsWith = "public.t")
     void soDoesOneWhoseNameAnotherHasTaken() {
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY, r regclass)");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, r regclass, types regtype[]); CREATE SCHEMA a CREATE SEQUENCE s");
+        rig.sql("CREATE SCHEMA b CREATE SEQUENCE s; CREATE SCHEMA c CREATE TABLE old () CREATE TABLE other ()");
         rig.start();
         rig.settled();
-        rig.unannounced("CREATE SEQUENCE s; INSERT INTO t VALUES (1, 's'); DROP SEQUENCE s; CREATE SEQUENCE s");
+        String swapTables =
+                "ALTER TABLE c.old RENAME TO x; ALTER TABLE c.other RENAME TO old; ALTER TABLE c.x RENAME TO other;";
+        String swapSchemas = "ALTER SCHEMA a RENAME TO x; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA x RENAME TO b;";
+        for (String unseen : List.of(
+                "CREATE SEQUENCE c.s; INSERT INTO t VALUES (1, 'c.s'); DROP SEQUENCE c.s; CREATE SEQUENCE c.s",
+                "CREATE DOMAIN c.d int; INSERT INTO t VALUES (2, NULL, '{int,c.d}'); DROP DOMAIN c.d; CREATE DOMAIN c.d int",
+                swapTables + "INSERT INTO t VALUES (3, 'c.old');" + swapTables,
+                swapSchemas + "INSERT INTO t VALUES (4, 'a.s');" + swapSchemas)) {
+            rig.unannounced(unseen);
+            rig.assertMirrored();
+        }
+    }
+
+    @Test
+    void andOneInASchemaThatTheMirrorMayNotUse() {
+        Roles.install(rig, false);
+        rig.sql("CREATE SCHEMA closed CREATE SEQUENCE kept");
+        Roles.as(rig, "owner", "CREATE TABLE t (id int PRIMARY KEY, r regclass)");
+        rig.startCapture();
+        Eventually.until("capture serves", () -> rig.report().serving());
+        rig.settled();
+        rig.unannounced("CREATE SEQUENCE closed.s; INSERT INTO t VALUES (1, 'closed.s'); DROP SEQUENCE closed.s");
+        assertThat(rig.contents()).containsEntry("t", rig.query("TABLE t"));
+    }
+
+    @Test
+    @KnownBug(value = "The names within a composite value are not checked", failsWith = "public.t")
+    void andOneInACompositeValue() {
+        rig.sql("CREATE TYPE pair AS (r regclass); CREATE TABLE t (id int PRIMARY KEY, p pair)");
+        rig.start();
+        rig.settled();
+        rig.unannounced("CREATE SEQUENCE s; INSERT INTO t VALUES (1, ROW('s')); DROP SEQUENCE s");
         rig.assertMirrored();
     }
 

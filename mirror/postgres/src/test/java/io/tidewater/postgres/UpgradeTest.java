@@ -240,12 +240,14 @@ class UpgradeTest extends OnEachVersion {
 
     /** Starts capture while Tidewater's own tables are locked as by {@code pg_dump}, until it has described every table. */
     private void upgradeBesideADump() throws SQLException {
-        List<String> tables = rig.query("SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'");
+        List<String> tables =
+                rig.query("SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'");
         try (Connection dump = rig.connect();
                 var locking = dump.createStatement()) {
             locking.execute("BEGIN; LOCK %s IN ACCESS SHARE MODE".formatted(String.join(", ", tables)));
             rig.startCapture();
-            Eventually.until("capture serves beside the dump", () -> rig.report().serving());
+            Eventually.until(
+                    "capture serves beside the dump", () -> rig.report().serving());
             try (Link link = Database.of(rig.config()).connect()) {
                 Installation.announce(link, List.of(), _ -> {});
                 Installation.endListing(link, table -> fail("It waits for " + table));

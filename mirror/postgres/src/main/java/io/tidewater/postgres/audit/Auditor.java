@@ -125,10 +125,10 @@ public final class Auditor implements AutoCloseable {
     }
 
     /** Called at the end of every transaction that is passed on. */
-    public void excludeUnseenDdl(long endOfCommit, WrittenNames names) {
+    public void excludeUnseenDdl(long endOfCommit, int transaction, WrittenNames names) {
         commitInHand = endOfCommit;
         unseenDdl.beforeCommit(endOfCommit);
-        unseenDdl.afterLook(names);
+        unseenDdl.afterLook(names, transaction);
         hasLooked = true;
     }
 

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  *
  * @param key the primary key, even if the mirror cannot use it
  * @param makers by leaf, the transaction that made its file, or a later one
- * @param counted the leaves whose rows have been counted, as by a rewrite that builds an index. {@code TRUNCATE} undoes that.
+ * @param rebuilt the leaves whose files look like the work of {@code SET LOGGED}
+ * @param doubtful those whose files do not plainly come from a {@code TRUNCATE}
  * @param attached whether it is a partition now
  * @param detaching whether one of its partitions is being detached concurrently
  * @param columnWriters by number, the transactions that last wrote a column and gave it its stamp, for dropped ones too
@@ -42,7 +43,8 @@ record Outline(
         List<Integer> key,
         Map<Long, Long> files,
         Map<Long, Long> makers,
-        Set<Long> counted,
+        Set<Long> rebuilt,
+        Set<Long> doubtful,
         boolean attached,
         boolean detaching,
         Map<Integer, List<Long>> columnWriters,

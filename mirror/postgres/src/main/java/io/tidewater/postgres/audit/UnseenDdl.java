@@ -93,8 +93,8 @@ final class UnseenDdl {
     }
 
     /** Comes after {@link #beforeCommit}, for the same transaction. */
-    void afterLook(WrittenNames names) {
-        objects.checkValues(names.take(), lookedThrough);
+    void afterLook(WrittenNames names, int transaction) {
+        objects.checkValues(names.take(), transaction, lookedThrough);
     }
 
     /** The oids of the tables that may have changed since the last look. */
@@ -230,7 +230,12 @@ final class UnseenDdl {
             onDamage.accept(table, damage.get());
             return;
         }
-        if (!Collections.disjoint(replaced, now.counted())) {
+        if (!known.partitions().isEmpty() && !Collections.disjoint(replaced, now.rebuilt())) {
+            catalog.noteFiles(now.files());
+            catalog.copyAgain(table, "a partition has a new file, and may have been unlogged for a while");
+            return;
+        }
+        if (!Collections.disjoint(replaced, now.doubtful())) {
             catalog.doubtPartitions(table);
         }
         if (redefined.isEmpty()) {

@@ -1,13 +1,9 @@
 package io.tidewater.postgres.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.copy.Copier;
@@ -15,7 +11,6 @@ import io.tidewater.postgres.database.Receipts;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.Sightings;
-import io.tidewater.postgres.tables.WrittenNames;
 import io.tidewater.table.schema.SourceView;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,9 +39,7 @@ final class UnseenObjects {
     private final Catalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
-
-    /** By type, values whose objects a look has found. It is emptied when one finds other names. */
-    private final SetMultimap<Long, String> found = HashMultimap.create();
+    private final NameCheck check;
 
     /** By type, the look since which it has been refilled for a value. That covers all the log which the look serves. */
     private final Map<Long, Long> refilledAfter = new HashMap<>();
@@ -55,11 +48,11 @@ final class UnseenObjects {
         this.catalog = catalog;
         this.receipts = receipts;
         this.requests = requests;
+        this.check = new NameCheck(receipts);
     }
 
     /** @param lastSnapshot that of the look before, or empty text if there was none */
     void checkNames(long endOfCommit, String lastSnapshot) {
-        found.clear();
         Sightings before = catalog.sightings();
         List<Names> now = receipts.link()
                 .query(
@@ -93,25 +86,10 @@ final class UnseenObjects {
      *
      * @param look identifies the last one, which began after these values were committed
      */
-    void checkValues(SetMultimap<Long, String> written, long look) {
+    void checkValues(SetMultimap<Long, String> written, int transaction, long look) {
         for (long type : written.keySet()) {
-            Set<String> fresh = Set.copyOf(Sets.difference(written.get(type), found.get(type)));
-            if (fresh.isEmpty() || Objects.equals(refilledAfter.get(type), look)) {
-                continue;
-            }
-            if (written.get(type).size() < WrittenNames.MOST_PER_TYPE
-                    && receipts.link()
-                            .test(
-                                    "SELECT bool_and(@mirror@.names_exist(?::oid, value)) FROM unnest(?::bytea[]) value",
-                                    type,
-                                    fresh.stream()
-                                            .map(value -> value.getBytes(UTF_8))
-                                            .toArray(byte[][]::new))) {
-                if (found.size() > WrittenNames.MOST_PER_TYPE) {
-                    found.clear();
-                }
-                found.putAll(type, fresh);
-            } else {
+            if (!Objects.equals(refilledAfter.get(type), look)
+                    && !check.holds(type, written.get(type), transaction, look)) {
                 refilledAfter.put(type, look);
                 refill(Set.of(type));
             }

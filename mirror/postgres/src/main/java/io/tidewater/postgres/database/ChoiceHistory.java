@@ -80,7 +80,8 @@ public record ChoiceHistory(
                 .orElse(0);
         Set<String> undone = openings(Exclusions.choice(config));
         if (Exclusions.choice(config).get(Settings.SOURCE_REVISION.name()).isPresent() || !all.contains(UNKNOWN)) {
-            undone.retainAll(all.stream().flatMap(choice -> openings(choice).stream()).collect(Collectors.toSet()));
+            undone.retainAll(
+                    all.stream().flatMap(choice -> openings(choice).stream()).collect(Collectors.toSet()));
         }
         if (!undone.isEmpty() && config.get(Settings.SOURCE_REVISION) <= highest) {
             throw new UserError(

@@ -67,7 +67,14 @@ final class Overlaps {
         // An empty table would need no copy.
         Set<Long> empty = unjudged.contains(notice.oid()) ? Set.of() : notice.emptyLeaves();
         return new Notice.Described(
-                notice.oid(), amended, notice.defaults(), empty, notice.locked(), notice.files(), notice.origin());
+                notice.oid(),
+                amended,
+                notice.defaults(),
+                empty,
+                notice.locked(),
+                notice.files(),
+                notice.rebuilt(),
+                notice.origin());
     }
 
     /** Dropping or detaching a partition locks only its own parent. Whoever adds one has locked it. */

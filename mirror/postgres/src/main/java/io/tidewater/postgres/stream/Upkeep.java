@@ -235,8 +235,9 @@ public final class Upkeep {
         }
         boolean isEmpty = !catalog.isPending(table)
                 && notice.emptyLeaves().containsAll(table.source().leaves());
+        Set<Long> explained = Sets.difference(truncatedLeaves, notice.rebuilt());
         boolean rewrittenUnseen = catalog.files()
-                .wereReplaced(Sets.difference(Set.copyOf(before.source().leaves()), truncatedLeaves), notice.files());
+                .wereReplaced(Sets.difference(Set.copyOf(before.source().leaves()), explained), notice.files());
         if (rewrittenUnseen) {
             catalog.doubtPartitions(table);
         }

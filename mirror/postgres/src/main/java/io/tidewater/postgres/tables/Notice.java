@@ -34,6 +34,7 @@ public sealed interface Notice {
      * @param emptyLeaves those known to hold no rows here
      * @param locked for a partitioned table, the relations that no other transaction can attach or detach meanwhile
      * @param files see {@link LeafFiles}; none up to version 0.3.0
+     * @param rebuilt the leaves that this transaction has locked, and whose files do not plainly come from a {@code TRUNCATE}
      * @param origin absent up to version 0.3.0
      */
     @JsonIgnoreProperties("rewritten_earlier")
@@ -44,11 +45,13 @@ public sealed interface Notice {
             Set<Long> emptyLeaves,
             Set<Long> locked,
             Map<Long, Long> files,
+            Set<Long> rebuilt,
             Optional<Origin> origin)
             implements Notice {
         public Described {
             locked = Objects.requireNonNullElse(locked, Set.of());
             files = Objects.requireNonNullElse(files, Map.of());
+            rebuilt = Objects.requireNonNullElse(rebuilt, Set.of());
         }
 
         /** One that capture has worked out. */
@@ -59,11 +62,11 @@ public sealed interface Notice {
                 Set<Long> emptyLeaves,
                 Set<Long> locked,
                 Map<Long, Long> files) {
-            this(oid, table, defaults, emptyLeaves, locked, files, Optional.empty());
+            this(oid, table, defaults, emptyLeaves, locked, files, Set.of(), Optional.empty());
         }
 
         public Described of(SourceTable other) {
-            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, origin);
+            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, rebuilt, origin);
         }
     }
 

@@ -96,6 +96,9 @@ BEGIN
     'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
     'files', @mirror@.files(leaves),
+    'rebuilt', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks
+      WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND relation = ANY (leaves)))
+      AND @mirror@.looks_rebuilt(c.*) IS NOT FALSE),
     'locked', CASE WHEN leaves <> ARRAY[root] THEN ARRAY(SELECT DISTINCT relation::bigint FROM pg_locks
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')) END,
     -- Only under an exclusive lock is a table sure to be still empty at the commit.

@@ -24,16 +24,49 @@ CREATE OR REPLACE FUNCTION @mirror@.names (known_through bigint) RETURNS TABLE (
   FROM @mirror@.named_objects() o GROUP BY o.catalog
 $$;
 
--- Whether a value of a regclass or the like, or of an array of one, can still be read. It takes no lock.
-CREATE OR REPLACE FUNCTION @mirror@.names_exist (type oid, value bytea) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- Whether a value of a regclass or the like can still be read. Null if it is in a schema that this role may not use.
+CREATE OR REPLACE FUNCTION @mirror@.name_exists (type regtype, value text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  EXECUTE format('SELECT %L::%s', convert_from(value, 'UTF8'), type::regtype);
+  EXECUTE format('SELECT %L::%s', value, type);
   RETURN true;
 EXCEPTION WHEN undefined_table OR undefined_object OR undefined_function OR invalid_schema_name THEN
   RETURN false;
--- It is overloaded, or in a schema that this role may not use.
+WHEN insufficient_privilege THEN
+  RETURN nullif(value ~ '^"?(pg_|tidewater_[0-9a-f]{12})', false);
+-- It is overloaded.
 WHEN OTHERS THEN
   RETURN true;
+END $$;
+
+-- The objects and schemas that may have got their names since some change in the unread log, and by which transaction.
+-- Every such change sees what is older than the slot's catalog_xmin. A relation's type is renamed with it, and seldom written otherwise.
+CREATE OR REPLACE FUNCTION @mirror@.newly_named () RETURNS TABLE (catalog oid, id oid, writer xid) LANGUAGE sql STABLE AS $$
+  SELECT o.catalog, o.id, coalesce(t.xmin, o.writer) FROM @mirror@.named_objects() o
+    LEFT JOIN pg_class c ON c.tableoid = o.catalog AND c.oid = o.id LEFT JOIN pg_type t ON t.oid = c.reltype
+  WHERE age(coalesce(t.xmin, o.writer))
+    BETWEEN 0 AND coalesce((SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_name = '@mirror@'), 2147483647)
+$$;
+
+-- For each value of a regclass or the like, or of an array of one, by its place in the list: whether all that it names
+-- exists, and the transactions that have newly given those names. It takes no lock.
+CREATE OR REPLACE FUNCTION @mirror@.trace_names (type oid, written bytea[]) RETURNS TABLE (place bigint, exist boolean, writers bigint[]) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  element regtype := coalesce((SELECT nullif(typelem, 0) FROM pg_type WHERE oid = type), type);
+  -- An aclitem is no oid.
+  printed text := coalesce((SELECT format('id::%s::text', element) FROM pg_cast WHERE castsource = 'oid'::regtype AND casttarget = element), 'NULL::text');
+BEGIN RETURN QUERY EXECUTE format($query$
+  WITH names AS (SELECT n, name FROM unnest($1) WITH ORDINALITY w(bytes, n), convert_from(bytes, 'UTF8') value
+      LEFT JOIN LATERAL unnest(%2$s) name ON true),
+    news AS MATERIALIZED (SELECT catalog, id, %3$s AS name, writer::text::bigint FROM @mirror@.newly_named()),
+    givers AS (SELECT n, writer FROM names JOIN news USING (name)
+      UNION SELECT n, writer FROM names JOIN news
+        ON catalog = 'pg_namespace'::regclass AND strpos(names.name, id::regnamespace || '.') > 0)
+  SELECT n, bool_and(coalesce(@mirror@.name_exists(%1$L, name), name IN (SELECT %3$s FROM @mirror@.named_objects()))),
+    coalesce(by_value.writers, '{}')
+  FROM names LEFT JOIN (SELECT n, array_agg(writer) AS writers FROM givers GROUP BY n) by_value USING (n) GROUP BY n, by_value.writers
+  $query$, element, CASE WHEN element = type THEN 'ARRAY[value]' ELSE 'value::text[]' END, printed) USING written;
+-- Capture takes a value without a row to name nothing.
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
 END $$;
 
 -- Each view, with the transaction that wrote its query.
@@ -74,6 +107,20 @@ BEGIN RETURN (SELECT xmin FROM pg_class WHERE oid = coalesce((SELECT nullif(relt
   (SELECT indexrelid FROM pg_index WHERE indrelid = leaf AND indisprimary LIMIT 1), leaf) LIMIT 1);
 END $$;
 
+-- How many oids PostgreSQL gave out from one to the other. The numbers of files are among them.
+CREATE OR REPLACE FUNCTION @mirror@.oids_between (earlier oid, later oid) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+  SELECT (later::bigint - earlier::bigint) & 4294967295
+$$;
+
+-- Whether a leaf's file looks like the work of SET LOGGED or another ALTER TABLE. Null if the catalog leaves that open.
+-- Only that makes a new table for large values, just after the file. Without one, VACUUM FULL and CLUSTER look the same.
+-- All three make two types before the files of the indexes, which TRUNCATE does not.
+CREATE OR REPLACE FUNCTION @mirror@.looks_rebuilt (leaf pg_class) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN leaf.reltoastrelid <> 0 THEN @mirror@.oids_between(leaf.relfilenode, leaf.reltoastrelid) < 1 << 20
+    ELSE (SELECT bool_and(@mirror@.oids_between(leaf.relfilenode, relfilenode) BETWEEN 3 AND 2147483647)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = leaf.oid) AND NULL END
+$$;
+
 -- The part of a description that the rows depend on, and who has the name that the table had. Null if it is gone, or not all logged.
 CREATE OR REPLACE FUNCTION @mirror@.outline (root oid, former_schema text, former_name text) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE spellings json := @mirror@.spellings(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND @mirror@.is_spelled(atttypid)));
@@ -83,7 +130,9 @@ BEGIN RETURN (
     'key', coalesce((SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable), '{}'),
     'files', @mirror@.files(ARRAY(SELECT @mirror@.leaves(root))),
     'makers', (SELECT coalesce(json_object_agg(leaf, @mirror@.maker(leaf)::text::bigint), '{}') FROM @mirror@.leaves(root) leaf),
-    'counted', ARRAY(SELECT oid::bigint FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND reltuples >= 0),
+    'rebuilt', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND @mirror@.looks_rebuilt(c.*)),
+    'doubtful', ARRAY(SELECT oid::bigint FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
+      AND (reltuples >= 0 OR @mirror@.looks_rebuilt(c.*) IS NULL)),
     'attached', relispartition,
     'detaching', EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhparent = ANY (ARRAY(SELECT unnest(@mirror@.parts(root))))),
     'column_writers', (SELECT coalesce(json_object_agg(attnum, ARRAY[xmin::text::bigint, @mirror@.stamp(root, attnum)]), '{}')

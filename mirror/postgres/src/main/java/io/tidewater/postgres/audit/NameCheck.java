@@ -1,0 +1,86 @@
+package io.tidewater.postgres.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.tidewater.postgres.database.Receipts;
+import io.tidewater.postgres.tables.WrittenNames;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The stream has an object's name for a {@code regclass} or the like, and not its oid. That is only known to be its name
+ * still if whatever has it now had it before the value was written.
+ */
+final class NameCheck {
+    private static final int WRITERS_KEPT = 100_000;
+
+    /** See {@code trace_names} in {@code outline.sql}. */
+    private record Trace(String value, boolean exists, List<Long> writers) {}
+
+    private final Receipts receipts;
+
+    /** By type and value, as found since the last look. */
+    private final Table<Long, String, Trace> traces = HashBasedTable.create();
+
+    /** By a transaction that gave a name, an id that was given out after its commit. */
+    private final Map<Long, Integer> committedBefore = new HashMap<>();
+
+    private long lastLook;
+
+    NameCheck(Receipts receipts) {
+        this.receipts = receipts;
+    }
+
+    /** @param look identifies the last one, which began after this transaction had committed */
+    boolean holds(long type, Set<String> values, int transaction, long look) {
+        if (values.size() >= WrittenNames.MOST_PER_TYPE) {
+            return false;
+        }
+        if (look != lastLook || traces.size() > WrittenNames.MOST_PER_TYPE) {
+            lastLook = look;
+            traces.clear();
+        }
+        trace(
+                type,
+                values.stream().filter(value -> !traces.contains(type, value)).toList());
+        return values.stream()
+                .map(value -> traces.get(type, value))
+                .allMatch(trace -> trace != null
+                        && trace.exists()
+                        && trace.writers().stream().allMatch(writer -> isBefore(writer, transaction)));
+    }
+
+    private boolean isBefore(long writer, int transaction) {
+        Integer later = committedBefore.get(writer);
+        return later != null && transaction - later > 0; // Ids wrap around.
+    }
+
+    private void trace(long type, List<String> values) {
+        if (values.isEmpty()) {
+            return;
+        }
+        List<Trace> found = receipts.link()
+                .query(
+                        "SELECT * FROM @mirror@.trace_names(?::oid, ?::bytea[])",
+                        row -> new Trace(values.get(row.getInt(1) - 1), row.getBoolean(2), List.of((Long[])
+                                row.getArray(3).getArray())),
+                        type,
+                        values.stream().map(value -> value.getBytes(UTF_8)).toArray(byte[][]::new));
+        found.forEach(trace -> traces.put(type, trace.value(), trace));
+        if (committedBefore.size() > WRITERS_KEPT) {
+            committedBefore.clear();
+        }
+        List<Long> unknown = found.stream()
+                .flatMap(trace -> trace.writers().stream())
+                .filter(writer -> !committedBefore.containsKey(writer))
+                .toList();
+        if (!unknown.isEmpty()) {
+            int now = (int) receipts.link().number("SELECT pg_current_xact_id()::text::bigint");
+            unknown.forEach(writer -> committedBefore.put(writer, now));
+        }
+    }
+}
