@@ -4,10 +4,12 @@ import static io.tidewater.cli.TestCluster.rows;
 import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,8 +50,22 @@ class SessionDefaultsIT {
                 assertThat(show(ana)).isEqualTo(show(anaAtSource)).contains("Lima", "iso_8601");
                 assertThat(rows(early, "SELECT interval '1 day'::text, count(*) FROM t"))
                         .containsExactly("P1D|0");
+
+                assertUpVouchesForNoExclusionWithoutTheDatabase(cluster, postgres);
             }
         }
+    }
+
+    /** Capture keeps its connections, while the command cannot connect. */
+    private static void assertUpVouchesForNoExclusionWithoutTheDatabase(TestCluster cluster, TestPostgres postgres) {
+        LocalCluster local = cluster.local();
+        local.reconfigured(local.config().withSettings(Map.of("source.url", postgres.url("absent"))));
+        cluster.run("up").succeeded();
+
+        TestCluster.Output stricter = cluster.run("up", "--set", "source.exclude_tables=t");
+
+        assertThat(stricter.exitCode()).isEqualTo(1);
+        assertThat(stricter.err()).contains("may still publish");
     }
 
     private static String show(String url) {

@@ -2,6 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.base.Role;
 import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.cli.cluster.ChoiceInForce;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cli.cluster.PostgresMirror;
 import io.tidewater.cli.cluster.Preflight;
@@ -35,6 +36,7 @@ public final class UpCommand implements Runnable {
         Preflight.requireOwnStore(cluster.config());
         if (PostgresMirror.isUsedBy(cluster.config())) {
             PostgresMirror.up(cluster);
+            ChoiceInForce.require(cluster.config());
             PostgresMirror.awaitFirstCopy(cluster);
             PostgresMirror.state(cluster.config()).forEach(System.out::println);
         } else {
