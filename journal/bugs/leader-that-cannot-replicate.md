@@ -6,7 +6,7 @@
 
 **Cause.** Heartbeats are small and travel apart from entries, so no follower stood for election. A handover needs a follower that has the whole log, and none had.
 
-**Fix.** A leader steps down if it has synced entries of which none has committed for 8 s. It does so only if enough followers answer to make a majority with it, and none of those awaits a snapshot.
+**Fix.** A leader steps down if it has synced entries of which none has committed for 8 s. It does so only if enough followers answer to make a majority with it, and none of those awaits a snapshot. One that does is ignored if the other followers are a majority.
 
 **Test.** `SuccessionTest.aLeaderWhoseEntriesAreLostStepsDown`, which fails without the fix. On real nodes commits resumed after 9 s, in two tries of two. The store's stall did not show again.
 
@@ -16,3 +16,4 @@
 A later check under load found that the leader stayed if one follower heard no heartbeats either, since that one did not count as caught up. It now counts unless it needs a snapshot, and the first test has that case too.
 The leader then still stayed if it could not reach one follower at all, since it wanted a majority of answers without its own. `itStepsDownBesideAFollowerThatItCannotAsk` shows that.
 On real nodes commits then resumed after 11 s, in one try. No tester has tried this last change.
+That change let one follower that awaited a snapshot keep such a leader in place among five voters, as a model found by reading it. `itStepsDownBesideAFollowerThatAwaitsASnapshotIfTheOthersAreAMajority` shows that.

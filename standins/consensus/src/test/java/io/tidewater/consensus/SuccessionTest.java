@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.SAME_THREAD)
 class SuccessionTest {
     private static final long RARELY = 1L << 30;
+    private static final long OFTEN = 64 << 10;
 
     @TempDir
     Path directory;
@@ -81,6 +82,24 @@ class SuccessionTest {
             var leadership = group.leadership();
 
             group.stop(group.after(stuck, 1));
+            partitions.loseEntriesFrom(group.name(stuck));
+            var appended = leadership.append(TestGroup.entry("stuck"));
+
+            until("it has given up the entry", appended::isDone);
+        }
+    }
+
+    @Test
+    void itStepsDownBesideAFollowerThatAwaitsASnapshotIfTheOthersAreAMajority() throws IOException {
+        try (var partitions = new Partitions();
+                var group = new TestGroup(directory, 5, OFTEN)) {
+            group.startAll();
+            int behind = group.after(group.leader(), 1);
+            partitions.isolate(group.name(behind));
+            group.writeUntilPurged(behind);
+            int stuck = group.leader();
+            var leadership = group.leadership();
+
             partitions.loseEntriesFrom(group.name(stuck));
             var appended = leadership.append(TestGroup.entry("stuck"));
 
