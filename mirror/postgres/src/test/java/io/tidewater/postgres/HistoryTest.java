@@ -14,6 +14,7 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
 import io.tidewater.base.Role;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Trace;
@@ -300,6 +301,50 @@ class HistoryTest {
         assertThat(rig.published().position()).as("the first new position").isGreaterThan(old.position());
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
                 .isGreaterThan(MirrorRig.table(old, "t").id());
+    }
+
+    /** After a cold backup the same oids are handed out again. The early copies are made while the database lacks the pattern. */
+    @Test
+    void aCopyOfAnExcludedColumnIsWithheldThoughItGetsTheOidOfALostTable() throws Exception {
+        String tables = "DO $$ BEGIN FOR i IN 1..12 LOOP EXECUTE format('CREATE TABLE %s', i); END LOOP; END $$";
+        String oids = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relname ~ '^%s'";
+        rig.sql("CREATE TABLE users AS SELECT 1 AS id, 4711 AS pin, 1 AS other");
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "users.other");
+        rig.install();
+        primary.stop();
+        primary.backUp();
+        primary.start();
+        rig.reconnect();
+        for (int i = 0; i < 8; i++) {
+            rig.sql(tables.formatted("lost_" + i + "_%s AS SELECT 1 AS a, 2 AS b"));
+        }
+        List<String> lost = rig.query(oids.formatted("lost"));
+        var before = rig.published().database().topic(Exclusions.IN_FORCE);
+        rig.set("source.exclude_columns", "users.other,users.pin");
+        rig.startCapture();
+        Eventually.until(
+                "the mirror has recorded the exclusion",
+                () -> !rig.settled().database().topic(Exclusions.IN_FORCE).equals(before)
+                        && rig.published().database().topic(Exclusions.RECORD).toString().contains("last_column"));
+        rig.stopCapture();
+        primary.stop();
+        primary.restore();
+        primary.start();
+        rig.reconnect();
+
+        rig.sql(tables.formatted("copy_early_%s AS TABLE users"));
+        rig.startCapture();
+        Eventually.until("a copy is mirrored", () -> rig.contents().containsKey("copy_early_1"));
+        rig.sql(tables.formatted("copy_late_%s AS TABLE users"));
+
+        assertThat(rig.query(oids.formatted("copy_early"))).containsAnyElementsOf(lost);
+        assertThat(rig.query(oids.formatted("copy_late"))).containsAnyElementsOf(lost);
+        assertThat(rig.contents()).containsKey("copy_late_12").allSatisfy((name, rows) -> {
+            if (name.startsWith("copy")) {
+                assertThat(rows).as(name).containsExactly("1");
+            }
+        });
     }
 
     @Test

@@ -51,22 +51,49 @@ BEGIN
     'choices', @mirror@.choices_with('{}'));
 END $$;
 
+-- Whether the database has lacked a pattern of columns since the record was made, as after a restore or an uninstall.
+CREATE OR REPLACE FUNCTION @mirror@.had_forgotten (pattern text, memory jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN memory -> 'excluded_columns' -> pattern IS NOT NULL
+  AND memory #>> ARRAY['excluded_columns', pattern, 'stamp'] IS DISTINCT FROM @mirror@.settings() #>> ARRAY['excluded_columns', pattern, 'stamp'];
+END $$;
+
+-- Entries that withhold the columns which may have been made meanwhile, whatever the tables' notes say of their age.
+CREATE OR REPLACE FUNCTION @mirror@.unwatched_copies (memory jsonb) RETURNS TABLE (id text, entry jsonb) LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN QUERY
+  WITH forgotten AS MATERIALIZED (
+    SELECT key, value ->> 'name' AS own_name, @mirror@.aliases() -> key AS aliases
+    FROM jsonb_each(@mirror@.settings() -> 'excluded_columns') WHERE @mirror@.had_forgotten(key, memory))
+  SELECT c.oid::text, jsonb_build_object('relation', c.oid,
+    'hidden', jsonb_agg(jsonb_build_object('number', attnum, 'name', attname, 'patterns', ARRAY[key])))
+  FROM forgotten JOIN pg_attribute ON attname ~ own_name OR aliases ? attname JOIN pg_class c ON c.oid = attrelid
+  WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND c.oid >= 16384 AND relnamespace <> '@mirror@'::regnamespace
+    AND NOT attisdropped AND attnum > coalesce(CASE WHEN memory -> c.oid::text ->> 'name' = @mirror@.qualified_name(c.oid)
+      THEN (memory -> c.oid::text ->> 'last_column')::int END, 0)
+  GROUP BY c.oid;
+END $$;
+
 -- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
 CREATE OR REPLACE FUNCTION @mirror@.recall (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @mirror@.keep('aliases', @mirror@.united(@mirror@.aliases(), memory -> 'aliases'));
   PERFORM @mirror@.keep('table_aliases', @mirror@.united(@mirror@.table_aliases(), memory -> 'table_aliases'));
   PERFORM @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('choices', @mirror@.choices_with(memory)));
-  -- A new installation takes every table to be older than the patterns.
+  -- A new installation takes every table to be older than the patterns. So does a database that is restored to before
+  -- one of them, and it hands out the oids of the lost tables again.
   PERFORM @mirror@.keep('settings', jsonb_set(@mirror@.settings(), '{excluded_columns}', coalesce(jsonb_object_agg(key,
     value || jsonb_build_object('earlier_tables', CASE WHEN memory -> 'excluded_columns' -> key IS NULL THEN value -> 'earlier_tables'
-      WHEN same_database THEN memory -> 'excluded_columns' -> key -> 'earlier_tables' ELSE '[]' END)), '{}')))
+      WHEN same_database AND NOT @mirror@.had_forgotten(key, memory) THEN memory -> 'excluded_columns' -> key -> 'earlier_tables' ELSE '[]' END)), '{}')))
   FROM jsonb_each(@mirror@.settings() -> 'excluded_columns');
   PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, entry), '{}')) FROM (
     WITH entries AS MATERIALIZED (
       SELECT value, value ->> 'name' AS name,
         (SELECT oid FROM pg_class WHERE same_database AND oid = (value ->> 'relation')::oid AND relkind IN ('r', 'p')) AS kept
-      FROM (SELECT * FROM jsonb_each(@mirror@.remembered()) UNION ALL SELECT * FROM jsonb_each(memory)) every WHERE key ~ '^[0-9]+$'),
+      FROM (SELECT * FROM jsonb_each(@mirror@.remembered()) UNION ALL
+        -- Under another name it may be another table, so nothing vouches for its columns.
+        SELECT key, CASE WHEN key !~ '^[0-9]+$' OR NOT same_database THEN value
+          WHEN value ->> 'name' <> @mirror@.qualified_name((value ->> 'relation')::oid) THEN value - 'last_column' ELSE value END
+        FROM jsonb_each(memory)
+        UNION ALL SELECT * FROM @mirror@.unwatched_copies(memory) WHERE same_database) every WHERE key ~ '^[0-9]+$'),
     named AS MATERIALIZED (
       SELECT c.oid, nspname || '.' || relname AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
     SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((CASE WHEN kept IS NULL THEN value - 'relation' ELSE value END)::text)))
@@ -75,13 +102,14 @@ BEGIN
   PERFORM @mirror@.remember(false);
 END $$;
 
--- Records the settings, and with each new pattern the tables that are older than it and all that it names now.
+-- Records the settings, and with each new pattern a stamp, the tables that are older than it and all that it names now.
 CREATE OR REPLACE FUNCTION @mirror@.configure (wanted jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   wanted := wanted || jsonb_build_object('chosen_in', CASE WHEN wanted -> 'choice' = coalesce(@mirror@.settings() -> 'choice', '{}')
     THEN @mirror@.settings() ->> 'chosen_in' ELSE pg_current_xact_id()::text END, 'choices', @mirror@.choices_with(wanted));
   PERFORM @mirror@.keep('settings', jsonb_set(wanted, '{excluded_columns}', coalesce(jsonb_object_agg(key,
-    value || jsonb_build_object('earlier_tables', coalesce(@mirror@.settings() #> ARRAY['excluded_columns', key, 'earlier_tables'],
+    value || jsonb_build_object('stamp', CASE WHEN @mirror@.settings() -> 'excluded_columns' ? key
+      THEN @mirror@.settings() #>> ARRAY['excluded_columns', key, 'stamp'] ELSE gen_random_uuid()::text END, 'earlier_tables', coalesce(@mirror@.settings() #> ARRAY['excluded_columns', key, 'earlier_tables'],
       to_jsonb(ARRAY(SELECT oid::bigint FROM pg_class WHERE relkind IN ('r', 'p') AND oid >= 16384))))), '{}')))
   FROM jsonb_each(wanted -> 'excluded_columns');
   PERFORM @mirror@.remember(true);
