@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import com.google.common.collect.Sets;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.database.Announcer;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Installation;
@@ -19,6 +20,7 @@ import io.tidewater.table.schema.Description;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -205,24 +207,47 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         factsAnnounced.await(); // No table may be readable before the facts that give its queries their meaning.
         unannounced.addAll(knownTables);
         for (boolean all = true; ; all = false) {
-            Set<Long> tables = new TreeSet<>(unannounced);
-            unannounced.removeAll(tables);
             try (Link link = links.connect()) {
-                if (all && !isChoiceInForce(published)) {
-                    outlastOpenDdl(link);
-                }
-                tables.addAll(all ? Installation.tables(link) : List.of());
-                Installation.announce(link, tables, table -> lockWait = Optional.of(table));
                 if (all) {
+                    if (!isChoiceInForce(published)) {
+                        outlastOpenDdl(link);
+                    }
+                    unannounced.addAll(Installation.tables(link));
+                }
+                var announcer = new Announcer(link, table -> lockWait = Optional.of(table));
+                announceRequested(announcer);
+                if (all) {
+                    outlastLocks(announcer);
                     Facts.announce(link, Description.TOPIC, Description.WHOLE);
                     Installation.endListing(link, table -> lockWait = Optional.of(table));
                     Facts.announce(link, Exclusions.IN_FORCE, Objects.requireNonNull(choice));
+                }
+                while (!announcer.locked().isEmpty()) {
+                    outlastLocks(announcer);
                 }
             }
 
             lockWait = Optional.empty();
             announcementWanted.acquire();
             announcementWanted.drainPermits();
+        }
+    }
+
+    /** A request for a table that has been set aside waits until the earlier one is met. */
+    private void announceRequested(Announcer announcer) throws InterruptedException {
+        Set<Long> tables = new TreeSet<>(unannounced);
+        tables.removeAll(announcer.locked());
+        unannounced.removeAll(tables);
+        announcer.announce(tables);
+    }
+
+    /** Returns once the tables that are set aside now have been announced. Meanwhile it meets other requests. */
+    private void outlastLocks(Announcer announcer) throws InterruptedException {
+        Set<Long> left = new HashSet<>(announcer.locked());
+        while (!left.isEmpty()) {
+            announceRequested(announcer);
+            announcer.retryOne();
+            left.retainAll(announcer.locked());
         }
     }
 

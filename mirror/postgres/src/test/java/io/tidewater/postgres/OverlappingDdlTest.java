@@ -16,10 +16,13 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test looks at the very position of the later commit, before any fresh description can have mended it. */
 class OverlappingDdlTest extends OnEachVersion {
@@ -256,6 +259,97 @@ class OverlappingDdlTest extends OnEachVersion {
             }
         }
         rig.assertMirrored();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableIsDescribedWhileAnotherIsLocked(boolean acrossAResume) throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE idle (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        try (Connection _ = begin("LOCK t")) {
+            if (acrossAResume) {
+                rig.stopCapture();
+                rig.startCapture();
+            } else {
+                doubt("t");
+            }
+            rig.awaitProblem("Waiting for a lock on public.t");
+            rig.expectRepairs();
+            rig.unannounced("ALTER TABLE idle ADD b int");
+            doubt("idle");
+
+            Eventually.until("the idle table is readable", () -> isReadableWithTwoColumns("public.idle"));
+        }
+        rig.assertMirrored();
+    }
+
+    /** Whoever asks for the lock has two reloads ahead of it in the queue. */
+    @Test
+    void aTableThatIsAlwaysLockedByItsNextReloadIsDescribed() throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.expectRepairs();
+        rig.unannounced("ALTER TABLE t ADD b int");
+        doubt("t");
+        String reload = "TRUNCATE t; INSERT INTO t VALUES (1, 2); SELECT pg_sleep(0.6)";
+        var done = new AtomicBoolean();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int job = 0; job < 3; job++) {
+                    var _ = threads.submit(() -> {
+                        try (Connection connection = rig.connect();
+                                var statement = connection.createStatement()) {
+                            while (!done.get()) {
+                                statement.execute(reload);
+                            }
+                        }
+                        return true;
+                    });
+                }
+                Eventually.until(
+                        "two reloads wait",
+                        () -> rig.query("SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'").size() == 2);
+                rig.startCapture();
+
+                Eventually.until("the table is readable", () -> isReadableWithTwoColumns("public.t"));
+            } finally {
+                done.set(true);
+            }
+        }
+        rig.assertMirrored();
+    }
+
+    @Test
+    @KnownBug(value = "A description waits 5 s for its table's lock", failsWith = "its place in the queue")
+    void aDescriptionOutwaitsALongReload() throws Exception {
+        String waiting = "SELECT query_start FROM pg_stat_activity WHERE datname = current_database()"
+                + " AND wait_event = 'relation' AND query ~ 'queue_for' AND clock_timestamp() > query_start + interval '%d s'";
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        try (Connection _ = begin("LOCK t")) {
+            doubt("t");
+            Eventually.until("it waits", () -> !rig.query(waiting.formatted(1)).isEmpty());
+            Eventually.until(
+                    "it gives up, or has waited for long",
+                    () -> rig.query(waiting.formatted(1)).isEmpty() || !rig.query(waiting.formatted(30)).isEmpty());
+
+            assertThat(rig.query(waiting.formatted(30))).as("its place in the queue").isNotEmpty();
+        }
+    }
+
+    private void doubt(String table) {
+        rig.sql("SELECT %s.emit(json_build_object('kind', 'doubted', 'oid', '%s'::regclass::bigint))"
+                .formatted(Database.of(rig.config()).name(), table));
+    }
+
+    private boolean isReadableWithTwoColumns(String name) {
+        Snapshot now = rig.published();
+        TableSchema table = table(now, name);
+        return table.sourceColumns().size() == 2 && MirrorRig.isReadable(now, table);
     }
 
     private Connection begin(String ddl) throws SQLException {

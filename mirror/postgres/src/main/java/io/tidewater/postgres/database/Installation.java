@@ -2,10 +2,8 @@ package io.tidewater.postgres.database;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
-import com.google.common.primitives.Longs;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
@@ -14,7 +12,6 @@ import io.tidewater.table.schema.Attributes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,10 +22,9 @@ import java.util.stream.Collectors;
 /** The schema, publication, triggers and slot that a mirror keeps in its database. The scripts have the details. */
 public final class Installation {
     /** A wait for a strong lock holds up the table's other users, so it is kept short and repeated. */
-    private static final String SHORT_LOCK_WAITS = "SET lock_timeout = '400ms'";
+    static final String SHORT_LOCK_WAITS = "SET lock_timeout = '400ms'";
 
-    /** Each description holds a lock until its commit, and PostgreSQL has room for a few thousand. */
-    private static final int TABLES_PER_COMMIT = 100;
+    static final Duration REST_AFTER_LOCK_WAIT = Duration.ofSeconds(1);
 
     /** Longer than a frozen node keeps its {@link SlotLease}. */
     private static final RetryPolicy UNTIL_CAPTURE_HAS_GONE =
@@ -217,24 +213,6 @@ public final class Installation {
                 """, row -> row.getLong(1));
     }
 
-    /** Prepares the tables one by one, and then writes their descriptions to the log. */
-    public static void announce(Link link, Collection<Long> tables, Consumer<String> onWait) {
-        link.run(link.named(SHORT_LOCK_WAITS + "; SET @mirror@.announcing = on"));
-        for (long table : tables) {
-            prepare(link, table, onWait);
-        }
-        for (List<Long> some : Iterables.partition(tables, TABLES_PER_COMMIT)) {
-            List<Long> leftOut = among(link, some, false);
-            untilLocked(
-                    () -> link.update(
-                            "SELECT count(@mirror@.announce(id::oid)) FROM unnest(?::bigint[]) id",
-                            Longs.toArray(some)),
-                    () -> onWait.accept("a table"));
-            // No lock orders the word that a table is left out with the DDL that brings it back.
-            announce(link, among(link, leftOut, true), onWait);
-        }
-    }
-
     /** Tells the log that every table has been announced. */
     public static void endListing(Link link, Consumer<String> onWait) {
         link.update("SELECT @mirror@.emit('{\"kind\": \"listed\"}')");
@@ -243,22 +221,11 @@ public final class Installation {
         }
     }
 
-    private static List<Long> among(Link link, List<Long> tables, boolean mirrored) {
-        return link.query(
-                "SELECT id FROM unnest(?::bigint[]) id WHERE (@mirror@.obstacle(id::oid) IS NULL) = ?",
-                row -> row.getLong(1),
-                Longs.toArray(tables),
-                mirrored);
-    }
-
     private static void prepare(Link link, long table, Consumer<String> onWait) {
         var waited = new AtomicBoolean();
         untilLocked(
-                () -> link.update(
-                        "SELECT CASE WHEN ? THEN @mirror@.displace_vacuum(id) END, @mirror@.prepare_table(id, true) FROM CAST(? AS oid) id",
-                        waited.getAndSet(true),
-                        table),
-                () -> onWait.accept(link.one("SELECT ?::oid::regclass::text", row -> row.getString(1), table)));
+                () -> Announcer.prepare(link, table, waited.getAndSet(true)),
+                () -> onWait.accept(Announcer.name(link, table)));
     }
 
     /** For each table that is out of reach and still has the replica identity that it was given, the statement that undoes that. */
@@ -321,7 +288,7 @@ public final class Installation {
     }
 
     private static void untilLocked(Runnable attempt, Runnable onWait) {
-        RetryPolicy.every(Duration.ofSeconds(1))
+        RetryPolicy.every(REST_AFTER_LOCK_WAIT)
                 .call(
                         Environment.SYSTEM,
                         () -> {

@@ -39,6 +39,14 @@ EXCEPTION WHEN undefined_table OR invalid_schema_name OR syntax_error THEN
   RAISE lock_not_available USING MESSAGE = format('table %s was renamed or dropped while Tidewater waited for it', name);
 END $$;
 
+-- Keeps a place in the queue of a table that is locked again as soon as it is free. Waiting for this lock holds up no reader or writer.
+CREATE OR REPLACE FUNCTION @mirror@.queue_for (root oid) RETURNS void LANGUAGE plpgsql
+SET
+  lock_timeout = '5s' AS $$
+BEGIN
+  PERFORM @mirror@.hold(root) WHERE @mirror@.obstacle(root) IS NULL;
+END $$;
+
 -- Brings a table and its partitions in line with the settings: publication, replica identity, note and guard.
 -- Unless it is patient, it leaves to capture what can wait and would need further locks.
 CREATE OR REPLACE FUNCTION @mirror@.prepare_table (root oid, patiently boolean) RETURNS void LANGUAGE plpgsql AS $$

@@ -8,6 +8,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.query.follow.MirrorFollower;
 import io.tidewater.query.follow.ShopHistory;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
@@ -216,6 +217,15 @@ class ShapeLimitsTest {
         assertThat(outcome(live, "SELECT count(*) FROM orders", List.of())).containsExactly("ERROR 55000");
         assertThat(outcome(live, "SELECT sum(qty), max(id) FROM orders WHERE id > 5", List.of()))
                 .containsExactly("ERROR 55000");
+    }
+
+    @Test
+    @KnownBug(value = "Names are resolved by a description that may be stale", failsWith = "42703")
+    void aColumnThatATableUnderCopyMayHaveGainedGetsThatErrorToo() throws SQLException {
+        start(1 << 30, 1_000_000);
+        history.beginCopyOfOrders();
+
+        assertThat(outcome(live, "SELECT max(added) FROM orders", List.of())).containsExactly("ERROR 55000");
     }
 
     private static String costlyCount() {
