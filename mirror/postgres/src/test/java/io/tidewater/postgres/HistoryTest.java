@@ -14,8 +14,8 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
 import io.tidewater.base.Role;
 import io.tidewater.postgres.database.Database;
-import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.DatabaseException;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Trace;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -326,7 +326,11 @@ class HistoryTest {
         Eventually.until(
                 "the mirror has recorded the exclusion",
                 () -> !rig.settled().database().topic(Exclusions.IN_FORCE).equals(before)
-                        && rig.published().database().topic(Exclusions.RECORD).toString().contains("last_column"));
+                        && rig.published()
+                                .database()
+                                .topic(Exclusions.RECORD)
+                                .toString()
+                                .contains("last_column"));
         rig.stopCapture();
         primary.stop();
         primary.restore();

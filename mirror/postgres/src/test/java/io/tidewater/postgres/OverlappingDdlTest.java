@@ -311,7 +311,10 @@ class OverlappingDdlTest extends OnEachVersion {
                 }
                 Eventually.until(
                         "two reloads wait",
-                        () -> rig.query("SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'").size() == 2);
+                        () -> rig.query(
+                                                "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation'")
+                                        .size()
+                                == 2);
                 rig.startCapture();
 
                 Eventually.until("the table is readable", () -> isReadableWithTwoColumns("public.t"));
@@ -335,9 +338,12 @@ class OverlappingDdlTest extends OnEachVersion {
             Eventually.until("it waits", () -> !rig.query(waiting.formatted(1)).isEmpty());
             Eventually.until(
                     "it gives up, or has waited for long",
-                    () -> rig.query(waiting.formatted(1)).isEmpty() || !rig.query(waiting.formatted(30)).isEmpty());
+                    () -> rig.query(waiting.formatted(1)).isEmpty()
+                            || !rig.query(waiting.formatted(30)).isEmpty());
 
-            assertThat(rig.query(waiting.formatted(30))).as("its place in the queue").isNotEmpty();
+            assertThat(rig.query(waiting.formatted(30)))
+                    .as("its place in the queue")
+                    .isNotEmpty();
         }
     }
 

@@ -136,9 +136,12 @@ final class Succession {
     /** No follower has this member's whole log, so none can be handed the lead. Those that answer should be enough to commit. */
     private void stepDown() throws IOException {
         Collection<Standing> followers = ask(_ -> true, Standing::hasRoom).values();
-        // One that lacks more awaits a snapshot, whose transfer an election would cut short. That is worth it only if the others are a majority.
+        // One that lacks more awaits a snapshot, whose transfer an election would cut short. That is worth it only if
+        // the others are a majority.
         long needed = division.getRaftLog().getStartIndex() - 1;
-        long ready = followers.stream().filter(peer -> peer.status().log().index() >= needed).count();
+        long ready = followers.stream()
+                .filter(peer -> peer.status().log().index() >= needed)
+                .count();
         if (ready >= config.majority() || (ready == followers.size() && ready >= Math.max(1, config.majority() - 1))) {
             LOG.warn("This member's entries do not reach its followers, so it steps down");
             transfer(null);
