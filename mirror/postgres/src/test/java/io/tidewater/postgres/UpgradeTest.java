@@ -11,6 +11,7 @@ import io.tidewater.base.Json;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.objects.CreateResult;
+import io.tidewater.postgres.database.Announcer;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.Link;
@@ -249,7 +250,7 @@ class UpgradeTest extends OnEachVersion {
             Eventually.until(
                     "capture serves beside the dump", () -> rig.report().serving());
             try (Link link = Database.of(rig.config()).connect()) {
-                Installation.announce(link, List.of(), _ -> {});
+                var _ = new Announcer(link, _ -> {}); // It gives the link short waits for locks.
                 Installation.endListing(link, table -> fail("It waits for " + table));
             }
         }
