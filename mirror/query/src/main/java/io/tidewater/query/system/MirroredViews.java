@@ -1,5 +1,7 @@
 package io.tidewater.query.system;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.type.SqlType;
@@ -31,13 +33,19 @@ public final class MirroredViews {
     private final Map<QualifiedName, SourceView> byName = new HashMap<>();
     private final Map<Long, TableSchema> tables = new HashMap<>();
 
+    /** A relation keeps its old name until capture can describe it again, and another may have taken that by then. */
+    private final Multiset<Relation.Name> takenNames = HashMultiset.create();
+
     MirroredViews(List<TableSchema> mirroredTables, Attributes database) {
         mirroredTables.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
         for (SourceView view : SourceView.all(database)) {
             byOid.put(view.oid(), view);
             byName.put(
                     new QualifiedName(view.heading().namespace(), view.heading().name()), view);
+            takenNames.add(
+                    new Relation.Name(view.heading().namespace(), view.heading().name()));
         }
+        mirroredTables.forEach(table -> takenNames.add(new Relation.Name(table.namespace(), table.name())));
     }
 
     Collection<SourceView> all() {
@@ -163,6 +171,10 @@ public final class MirroredViews {
         Names now = names(input.oid())
                 .orElseThrow(() -> refusal(
                         view, "it reads %s.%s, which is not mirrored".formatted(input.namespace(), input.name())));
+        // The query finds its input by this name, and so might get the other's rows.
+        if (takenNames.count(now.relation()) > 1) {
+            throw outdated(view);
+        }
         // The policies that hold are those of the view's owner, and the mirror has every row.
         if (table(input.oid())
                 .flatMap(Grants::restriction)
