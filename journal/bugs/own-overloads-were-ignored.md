@@ -9,10 +9,14 @@
 **Fix.** Capture publishes the source's namesakes of built-in functions and operators, and its casts by a function. `Rivals` resolves each call with those that the path finds, and gives `0A000` unless a built-in one clearly wins.
 That covers the `=` behind `IN`, `CASE`, `NULLIF` and `USING`, and the casts behind `||` and the functions that build JSON.
 
-**Test.** `RareFormsIT.aRoutineOfTheSourcesOwnIsNeverTakenForABuiltInOne`.
+Capture's own look came up to some seconds after the DDL, and queries got the built-in answer meanwhile. So the event trigger lists the routines in the same transaction.
+That list is kept apart, under its writer, since an older look or an overlapping transaction would overwrite it. Capture removes it after a look that began once the writer had ended.
 
-**Cost.** The database has the new attributes `routines.NAME`, which follow DDL after some seconds. A parameter of a domain counts as one of its base, so such a routine has calls on the base refused too.
+**Test.** `RareFormsIT.aRoutineOfTheSourcesOwnIsNeverTakenForABuiltInOne` and `aRoutineOfTheSourcesOwnCountsFromItsCommit`, which failed without the trigger's list.
 
-**Not covered.** `intarray` is trusted to answer as the built-in operators do, though it rejects a null element. A cast that the source declares implicit is not followed in choosing among overloads.
+**Cost.** The database has the new attributes `routines.NAME` and `new_routines.XID.NAME`. DDL that may touch such a routine lists them all in the log. A parameter of a domain counts as one of its base, so such a routine has calls on the base refused too.
+
+**Not covered.** No trigger fires under `event_triggers = off`, and neither of two overlapping transactions sees a routine that one creates under a name that the other gives to its schema or type. Those wait for the next look.
+`intarray` is trusted to answer as the built-in operators do, though it rejects a null element. A cast that the source declares implicit is not followed in choosing among overloads.
 
 **Tried to break it.** `IS DISTINCT FROM NULL`, `trim` and `substring … FROM` were refused beside a routine that PostgreSQL never chooses for them. They are answered again, and the test has them.

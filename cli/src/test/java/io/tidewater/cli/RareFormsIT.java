@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -243,15 +244,90 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "The log lacks the zone by which a timestamp was converted", failsWith = "the old entry's value")
-    void oldEntriesOfTheFeedKeepATimestampThatGetsAZone() throws SQLException {
-        change("CREATE TABLE zoned (id int PRIMARY KEY, at timestamp); INSERT INTO zoned VALUES (1, '2026-01-01')");
-        change("ALTER TABLE zoned ALTER at TYPE timestamptz");
+    void oldEntriesOfTheFeedFollowATimestampThatGainsOrLosesItsZone() throws SQLException {
+        // In Berlin, 02:30 was skipped in March and repeated in October.
+        change("""
+                CREATE TABLE zoned (id int PRIMARY KEY, a timestamp, "B c" timestamp(3), d timestamp, e timestamptz, f timestamp);
+                INSERT INTO zoned SELECT id, t, t, t, t AT TIME ZONE 'UTC', t FROM unnest(
+                  '{2026-03-29 02:30, 2026-03-29 03:10}'::timestamp[]) WITH ORDINALITY u(t, id);
+                ALTER TABLE zoned ADD g timestamp DEFAULT '2026-07-01'""");
+        change("""
+                INSERT INTO zoned SELECT id + 2, t, t, t, t AT TIME ZONE 'UTC', t FROM unnest(
+                  '{2026-10-25 02:30, 1800-01-01, infinity, NULL}'::timestamp[]) WITH ORDINALITY u(t, id)""");
+        change("SET TimeZone = 'UTC'; ALTER TABLE zoned ALTER f TYPE timestamptz");
+        change("""
+                SET TimeZone = 'Europe/Berlin';
+                ALTER TABLE zoned ALTER a TYPE timestamptz, ALTER g TYPE timestamptz,
+                  ALTER COLUMN "B c" SET DATA TYPE timestamp with time zone USING "B c"::timestamp with time zone,
+                  ALTER d TYPE timestamptz USING (d AT TIME ZONE 'Asia/Tokyo'), ALTER e TYPE timestamp USING e at time zone 'utc'""");
         awaitReadable("zoned");
 
-        assertThat(rows(live, "SELECT count(at) FROM \"zoned$changes\" WHERE _op = 'insert'"))
+        onBoth("SET TimeZone = 'UTC'");
+        for (String test : List.of("true", "a < '2026-03-29 01:20'", "a > '2026-03-29 01:20'", "a IS NULL")) {
+            String query = "SELECT concat_ws('|', id, a, \"B c\", d, e, f, g) FROM %s AND " + test + " ORDER BY id";
+            assertThat(rows(live, query.formatted("\"zoned$changes\" WHERE _op = 'insert'")))
+                    .as(test)
+                    .isEqualTo(rows(source, query.formatted("zoned WHERE true")));
+        }
+    }
+
+    @Test
+    @KnownBug(value = "A USING may call anything, so it is not applied", failsWith = "the old entry's value")
+    void oldEntriesOfTheFeedKeepAValueInAnUnrelatedType() throws SQLException {
+        change("CREATE TABLE unrelated (id int PRIMARY KEY, n text); INSERT INTO unrelated VALUES (1, 'abc')");
+        change("ALTER TABLE unrelated ALTER n TYPE int USING length(n)");
+        awaitReadable("unrelated");
+
+        assertThat(rows(live, "SELECT n FROM \"unrelated$changes\" WHERE _op = 'insert'"))
                 .as("the old entry's value")
-                .isEqualTo(rows(source, "SELECT count(at) FROM zoned"));
+                .isEqualTo(rows(source, "SELECT n FROM unrelated"));
+    }
+
+    @Test
+    void theFeedOfAnEmptyTableOutlastsAChangeOfType() throws SQLException {
+        change("""
+                CREATE TABLE outbox (id int PRIMARY KEY, v numeric(10,2) NOT NULL, t text NOT NULL);
+                INSERT INTO outbox VALUES (1, 12.34, 'a'); DELETE FROM outbox""");
+        change("""
+                ALTER TABLE outbox ALTER v TYPE numeric(12,4), ALTER t TYPE int USING length(t);
+                INSERT INTO outbox VALUES (2, 1, 1)""");
+        awaitReadable("outbox");
+
+        assertSame("TABLE outbox");
+        assertThat(rows(
+                        live,
+                        "SELECT concat_ws(' ', _op, id, v) FROM \"outbox$changes\" ORDER BY _position, _sequence"))
+                .containsExactly("insert 1 12.3400", "delete 1", "insert 2 1.0000");
+    }
+
+    @Test
+    void aRoutineOfTheSourcesOwnCountsFromItsCommit() throws SQLException {
+        change("""
+                CREATE SCHEMA late; CREATE SCHEMA aside; CREATE TYPE late.size AS ENUM ('s');
+                CREATE TABLE late.marks (id int PRIMARY KEY, a text, b varchar, s late.size);
+                CREATE FUNCTION late.own(text, varchar) RETURNS text RETURN 'own'; CREATE FUNCTION late.own(late.size) RETURNS text RETURN 'own';
+                CREATE FUNCTION aside.upper(varchar) RETURNS text RETURN 'own'""");
+        onBoth("SET search_path = late, moved");
+        List<Map.Entry<String, String>> rivals = List.of(
+                Map.entry("concat(a, b)", "CREATE FUNCTION concat(text, varchar) RETURNS text RETURN 'own'"),
+                Map.entry("a || b", "CREATE OPERATOR || (LEFTARG = text, RIGHTARG = varchar, FUNCTION = own)"),
+                Map.entry("s::text", "CREATE CAST (size AS text) WITH FUNCTION own(size)"),
+                Map.entry("s::text", "ALTER TYPE size RENAME TO bulk"),
+                Map.entry("upper(b)", "ALTER SCHEMA aside RENAME TO moved"),
+                Map.entry("ltrim(a, b)", "ALTER FUNCTION own(text, varchar) RENAME TO ltrim"));
+        for (int id = 0; id < rivals.size(); id++) {
+            String row = "FROM late.marks WHERE id = " + id;
+            update(source, rivals.get(id).getValue() + "; INSERT INTO marks VALUES (%d, 'a', 'b', 's')".formatted(id));
+            awaitRow("SELECT id " + row);
+            assertRefused("SELECT " + rivals.get(id).getKey() + " " + row);
+        }
+
+        update(source, "DROP FUNCTION concat(text, varchar), ltrim(text, varchar), own(bulk) CASCADE");
+        Eventually.until(
+                "the built-in ones answer again",
+                () -> catchThrowableOfType(
+                                SQLException.class, () -> rows(live, "SELECT concat(a, b), a || b, s::text FROM marks"))
+                        == null);
     }
 
     @Test
@@ -270,7 +346,9 @@ class RareFormsIT {
                 List.of("time(0)", "10:00", "time(3)", "time"),
                 List.of("interval(0)", "1 day", "interval(3)", "interval"),
                 List.of("date", "1969-07-20", "timestamp(0)", "timestamp"),
-                List.of("date", "-infinity", "timestamp", "timestamp"));
+                List.of("date", "-infinity", "timestamp", "timestamp(6)"),
+                List.of("time", "10:00:00.123456", "time(6)", "time"),
+                List.of("interval", "1 day", "interval(6)", "interval"));
         IntFunction<String> each = step -> IntStream.range(0, columns.size())
                 .mapToObj(i -> List.of("c%d %s", "'%2$s'", "ALTER c%d TYPE %s", "ALTER c%d TYPE %s")
                         .get(step)
@@ -591,12 +669,14 @@ class RareFormsIT {
     }
 
     private void awaitReadable(String table) {
+        awaitRow("TABLE " + table);
+    }
+
+    private void awaitRow(String query) {
         String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
         Eventually.until(
-                table + " can be read",
-                () -> !cluster.client("psql", "-XAt", "-c", "TABLE " + table, url)
-                        .out()
-                        .isEmpty());
+                query + " gives a row",
+                () -> !cluster.client("psql", "-XAt", "-c", query, url).out().isEmpty());
     }
 
     private void onBoth(String sql) throws SQLException {

@@ -108,6 +108,7 @@ class ForgeryAcrossACrashTest {
             strings = {
                 "hello",
                 "{'kind': 'hiding'}",
+                "{'kind': 'routines', 'by_name': {'upper': [{}]}}",
                 "{'kind': 'recomputed', 'oid': #}",
                 "{'kind': 'described', 'oid': #, 'table': {}}",
                 "{'kind': 'described', 'oid': 1, 'table': {}, 'empty_leaves': []}",

@@ -104,37 +104,14 @@ final class Unhurried implements Fact {
                 FROM typed WHERE @mirror@.obstacle(attrelid) IS NULL OR @mirror@.mirrors_view(attrelid)""");
     }
 
-    /**
-     * Each {@link SourceRoutine}. Those of citext are known to the mirror, those of intarray answer as the built-in ones do,
-     * and an extension's cast to text gives what the type prints.
-     */
-    static Fact routines() {
-        return new Unhurried(SourceRoutine.TOPIC, """
-                WITH own(catalog, id, name, schema, types, required, variadic_type, repeats) AS MATERIALIZED (
-                  SELECT tableoid, oid, proname, pronamespace, proargtypes::oid[], pronargs - pronargdefaults, provariadic,
-                    EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND proargtypes = p.proargtypes AND oid < 16384)
-                  FROM pg_proc p WHERE oid >= 16384 AND prokind <> 'p' AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384)
-                  UNION ALL SELECT tableoid, oid, oprname, oprnamespace, array_remove(ARRAY[oprleft, oprright], 0::oid), 1 + (oprleft <> 0)::int, 0::oid,
-                    EXISTS (SELECT FROM pg_operator WHERE (oprname, oprleft, oprright) = (o.oprname, o.oprleft, o.oprright) AND oid < 16384)
-                  FROM pg_operator o WHERE oid >= 16384 AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid < 16384)
-                  UNION ALL SELECT tableoid, oid, 'cast', 'pg_catalog'::regnamespace, ARRAY[castsource, casttarget], 2, 0::oid, false
-                  FROM pg_cast WHERE oid >= 16384 AND castmethod = 'f'
-                    AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typtype = 'd'))
-                SELECT name, json_agg(json_build_object('schema', nspname, 'required', required, 'variadic', variadic_type <> 0,
-                  'repeats_built_in', repeats, 'parameters', ARRAY(
-                    WITH RECURSIVE under(place, type, is_array) AS (
-                      SELECT place, CASE WHEN variadic_type <> 0 AND place = cardinality(types) THEN variadic_type ELSE type END, false
-                      FROM unnest(types) WITH ORDINALITY given(type, place)
-                      UNION ALL SELECT place, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, is_array OR typtype <> 'd'
-                      FROM under JOIN pg_type ON oid = type WHERE typtype = 'd' OR (typcategory = 'A' AND typelem <> 0))
-                    SELECT json_build_object('schema', s.nspname, 'name', typname, 'array', is_array)
-                    FROM under JOIN pg_type t ON t.oid = type JOIN pg_namespace s ON s.oid = typnamespace
-                    WHERE NOT (typtype = 'd' OR (typcategory = 'A' AND typelem <> 0)) ORDER BY place)) ORDER BY catalog, id)::text
-                FROM own JOIN pg_namespace n ON n.oid = schema
-                WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)' AND NOT EXISTS (
-                  SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE (classid, objid, deptype) = (catalog, id, 'e')
-                    AND (extname IN ('citext', 'intarray') OR (name = 'cast' AND types[2] = 'text'::regtype)))
-                GROUP BY name""");
+    /** Each {@link SourceRoutine}. */
+    static Unhurried routines() {
+        return new Unhurried(SourceRoutine.TOPIC, "SELECT * FROM @mirror@.routines()");
+    }
+
+    /** The next read looks afresh. */
+    void hurry() {
+        dueNanos = System.nanoTime();
     }
 
     @Override

@@ -225,6 +225,7 @@ public final class ChangeDecoder {
                 }
             }
             case Notice.Hiding hiding -> doubtful.hide(hiding);
+            case Notice.Routines routines -> doubtful.add(routines);
             case Notice.Listed _ -> {
                 listed = true;
                 doubtful.listed();

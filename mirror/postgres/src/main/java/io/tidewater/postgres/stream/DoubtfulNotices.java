@@ -9,6 +9,7 @@ import io.tidewater.postgres.tables.SourceTable;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.SourceNames;
+import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -52,6 +53,8 @@ final class DoubtfulNotices {
             case Notice.View view -> doubtView(view);
             // It only makes a name fail, until the names are read again.
             case Notice.Hiding hiding -> hide(hiding);
+            // And this only a call.
+            case Notice.Routines routines -> add(routines);
             // Only capture writes these, and each resume does so again.
             case Notice.Learned _, Notice.Listed _, Notice.Tick _ -> {}
         }
@@ -60,6 +63,12 @@ final class DoubtfulNotices {
     void hide(Notice.Hiding notice) {
         catalog.learn(notice);
         facts.doubt(SourceNames.TOPIC); // It may be gone again before anyone looks.
+    }
+
+    void add(Notice.Routines notice) {
+        catalog.learn(new Notice.Learned(
+                SourceRoutine.topicOfWriter(notice.writer()), SourceRoutine.attributes(notice.byName())));
+        facts.supersedeRoutinesOf(notice.writer());
     }
 
     /** Each resume describes every table, so most descriptions say nothing new. */

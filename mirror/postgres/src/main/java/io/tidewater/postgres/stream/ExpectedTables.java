@@ -161,6 +161,7 @@ final class ExpectedTables {
                     Notice.Learned _,
                     Notice.View _,
                     Notice.Hiding _,
+                    Notice.Routines _,
                     Notice.Listed _,
                     Notice.Tick _ -> {}
         }

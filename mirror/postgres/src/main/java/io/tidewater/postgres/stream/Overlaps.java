@@ -74,7 +74,8 @@ final class Overlaps {
                 notice.locked(),
                 notice.files(),
                 notice.rebuilt(),
-                notice.origin());
+                notice.origin(),
+                notice.zones());
     }
 
     /** Dropping or detaching a partition locks only its own parent. Whoever adds one has locked it. */

@@ -201,7 +201,10 @@ public final class Upkeep {
                 notice.defaults(),
                 Sets.union(notice.emptyLeaves(), filled),
                 notice.locked(),
-                notice.files()));
+                notice.files(),
+                Set.of(),
+                Optional.empty(),
+                notice.zones()));
         writtenLeaves.addAll(filled);
         before.ifPresent(old -> followValues(old, notice));
         catalog.noteFiles(notice.files());

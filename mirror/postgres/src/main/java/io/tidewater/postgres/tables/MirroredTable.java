@@ -225,10 +225,11 @@ public record MirroredTable(
                 && now.ties().continues(source.ties())
                 && (filled.isEmpty() || !schema.hasRowId())
                 && !EnumLabels.isRespelledAnywhere(source, now);
+        boolean isEmpty = notice.emptyLeaves().containsAll(now.leaves());
         List<Column> columns = now.columns().stream()
                 .flatMap(column -> alteredColumn(
                         column, notice.defaults().get(column.name()), EnumLabels.renames(column, source, now))
-                        .or(() -> notice.emptyLeaves().containsAll(now.leaves()) ? Optional.empty() : retyped(column))
+                        .or(() -> retyped(column, notice.zones().get(column.name()), isEmpty))
                         .stream())
                 .toList();
         if (!sameRows || columns.size() < now.columns().size()) {
@@ -272,16 +273,19 @@ public record MirroredTable(
     }
 
     /** Stored values cannot be read as they are under the new type, so the column goes on under another id. */
-    private Optional<Column> retyped(SourceColumn now) {
+    private Optional<Column> retyped(SourceColumn now, @Nullable String zone, boolean isEmpty) {
         return source.column(now.number())
                 .filter(_ -> canRefill(Set.of(now.number())))
-                .map(before -> Refill.marked(successor(before, now), schema.version() + 1));
+                .map(before -> successor(before, now, zone))
+                .map(column -> isEmpty && !isPartial()
+                        ? Refill.cleared(column, !now.notNull())
+                        : Refill.marked(column, schema.version() + 1));
     }
 
-    private Column successor(SourceColumn before, SourceColumn now) {
+    private Column successor(SourceColumn before, SourceColumn now, @Nullable String zone) {
         Column old = columnOf(before);
         Column fresh = column(now, textColumns);
-        Optional<FormerColumn> former = Widenings.between(before, old.type(), now, fresh.type())
+        Optional<FormerColumn> former = Widenings.between(before, old.type(), now, fresh.type(), zone)
                 .map(conversion -> new FormerColumn(old, conversion, fresh.type()));
         return new Column(
                 old.id() + Column.ID_STEP,
@@ -320,8 +324,10 @@ public record MirroredTable(
     /** For two types that are one to the mirror, such as timestamps of different precision. A cast may round. */
     private static boolean keepsDigits(SourceColumn from, SourceColumn to) {
         DataType before = from.dataType();
+        boolean isTimestamp = before.base() == PgType.TIMESTAMP || before.base() == PgType.TIMESTAMPTZ;
         return from.type() == to.type()
                 && (to.typmod() < 0
+                        || (isTimestamp && Widenings.keepsSeconds(before, to.dataType()))
                         || (from.typmod() >= 0
                                 && to.typmod() > from.typmod()
                                 && (before.base() != PgType.NUMERIC

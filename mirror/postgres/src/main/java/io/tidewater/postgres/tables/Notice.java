@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Set;
     @JsonSubTypes.Type(value = Notice.Learned.class, name = "learned"),
     @JsonSubTypes.Type(value = Notice.View.class, name = "view"),
     @JsonSubTypes.Type(value = Notice.Hiding.class, name = "hiding"),
+    @JsonSubTypes.Type(value = Notice.Routines.class, name = "routines"),
     @JsonSubTypes.Type(value = Notice.Listed.class, name = "listed"),
     @JsonSubTypes.Type(value = Notice.Tick.class, name = "tick")
 })
@@ -36,6 +38,7 @@ public sealed interface Notice {
      * @param files see {@link LeafFiles}; none up to version 0.3.0
      * @param rebuilt the leaves that this transaction has locked, and whose files do not plainly come from a {@code TRUNCATE}
      * @param origin absent up to version 0.3.0
+     * @param zones by column name, the time zone by which the DDL has cast it, where that is known
      */
     @JsonIgnoreProperties("rewritten_earlier")
     record Described(
@@ -46,9 +49,11 @@ public sealed interface Notice {
             Set<Long> locked,
             Map<Long, Long> files,
             Set<Long> rebuilt,
-            Optional<Origin> origin)
+            Optional<Origin> origin,
+            Map<String, String> zones)
             implements Notice {
         public Described {
+            zones = Objects.requireNonNullElse(zones, Map.of());
             locked = Objects.requireNonNullElse(locked, Set.of());
             files = Objects.requireNonNullElse(files, Map.of());
             rebuilt = Objects.requireNonNullElse(rebuilt, Set.of());
@@ -62,11 +67,11 @@ public sealed interface Notice {
                 Set<Long> emptyLeaves,
                 Set<Long> locked,
                 Map<Long, Long> files) {
-            this(oid, table, defaults, emptyLeaves, locked, files, Set.of(), Optional.empty());
+            this(oid, table, defaults, emptyLeaves, locked, files, Set.of(), Optional.empty(), Map.of());
         }
 
         public Described of(SourceTable other) {
-            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, rebuilt, origin);
+            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, rebuilt, origin, zones);
         }
     }
 
@@ -135,6 +140,9 @@ public sealed interface Notice {
 
     /** A relation that is not mirrored has just come to share its name with a table. */
     record Hiding(String namespace, String name) implements Notice {}
+
+    /** The routines that a transaction sees after DDL on one. It cannot see those of others that overlap with it. */
+    record Routines(long writer, Map<String, List<SourceRoutine>> byName) implements Notice {}
 
     /** Every table has been described. */
     record Listed() implements Notice {}

@@ -2,21 +2,36 @@ package io.tidewater.postgres.tables;
 
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.codec.TimeZones;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Conversion;
 import io.tidewater.table.schema.Conversion.Kind;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The changes of type after which every value of the old type has an equal one in the new, whatever the settings. */
+/** The changes of type after which every value of the old type has an equal one in the new. */
 final class Widenings {
     private static final int AS_IS = -1;
+    private static final int ALL_FIELDS = 0x7fff << 16;
+    private static final int ALL_DIGITS = 6;
     private static final Map<PgType, Integer> INTEGER_DIGITS = Map.of(PgType.INT2, 5, PgType.INT4, 10, PgType.INT8, 19);
+    private static final Set<ColumnType.Kind> TIMESTAMPS =
+            Set.of(ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ);
 
     private Widenings() {}
 
-    /** The two column types are how the mirror holds the values before and after. */
-    static Optional<Conversion> between(SourceColumn before, ColumnType held, SourceColumn now, ColumnType toHold) {
+    /**
+     * The two column types are how the mirror holds the values before and after.
+     *
+     * @param zone the one that the cast went by, if that is known
+     */
+    static Optional<Conversion> between(
+            SourceColumn before, ColumnType held, SourceColumn now, ColumnType toHold, @Nullable String zone) {
         DataType from = before.dataType();
         DataType to = now.dataType();
         boolean wasText = held.kind() == ColumnType.Kind.OTHER;
@@ -33,6 +48,10 @@ final class Widenings {
         if (held.kind() == ColumnType.Kind.DATE && toHold.kind() == ColumnType.Kind.TIMESTAMP) {
             return of(Kind.MIDNIGHT, AS_IS);
         }
+        if (zone != null && EnumSet.of(held.kind(), toHold.kind()).equals(TIMESTAMPS)) {
+            Kind kind = toHold.kind() == ColumnType.Kind.TIMESTAMP ? Kind.WALL_CLOCK : Kind.INSTANT;
+            return findZone(zone).filter(_ -> keepsSeconds(from, to)).map(found -> new Conversion(kind, AS_IS, found));
+        }
         boolean printsAlike = (before.type() == now.type() && !to.hasModifier())
                 || ((from.base().isArray() && to.base().isArray())
                         ? printsAlike(element(from), element(to))
@@ -42,13 +61,28 @@ final class Widenings {
                 : Optional.empty();
     }
 
+    private static Optional<ZoneId> findZone(String name) {
+        try {
+            return Optional.of(TimeZones.ofSetting(name));
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** For two types of time. The upper half of an interval's modifier says which fields it has. */
+    static boolean keepsSeconds(DataType from, DataType to) {
+        return (fullModifier(to) >> 16) == (fullModifier(from) >> 16) && fullModifier(to) >= fullModifier(from);
+    }
+
+    private static int fullModifier(DataType time) {
+        return time.hasModifier() ? time.typmod() : (time.base() == PgType.INTERVAL ? ALL_FIELDS : 0) | ALL_DIGITS;
+    }
+
     private static boolean printsAlike(DataType from, DataType to) {
         return switch (from.base()) {
             case INT2, INT4, INT8, NUMERIC -> holdsNumber(from, to) && (!to.hasModifier() || to.scale() == scale(from));
             case TEXT, VARCHAR -> holdsString(from, to) && to.base() != PgType.BPCHAR;
-            // The upper half of an interval's modifier says which fields it has.
-            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
-                to.base() == from.base() && (to.typmod() >> 16) == (from.typmod() >> 16) && to.typmod() > from.typmod();
+            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> to.base() == from.base() && keepsSeconds(from, to);
             default -> false;
         };
     }
@@ -95,6 +129,6 @@ final class Widenings {
     }
 
     private static Optional<Conversion> of(Kind kind, int size) {
-        return Optional.of(new Conversion(kind, size));
+        return Optional.of(new Conversion(kind, size, ZoneOffset.UTC));
     }
 }

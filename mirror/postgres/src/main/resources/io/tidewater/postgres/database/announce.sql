@@ -125,8 +125,31 @@ BEGIN
   END LOOP;
 END $$;
 
--- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
+-- By name, the zone by which a statement casts each column that it gives a type of timestamp. Only its text tells: every
+-- such clause for that name must be a plain cast, which goes by the session's zone, or have the same AT TIME ZONE.
+CREATE OR REPLACE FUNCTION @mirror@.cast_zones (root oid, statement text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  stamp text := E'timestamp(?:tz)?(?:\\s*\\(\\d\\))?(?:\\s*with(?:out)?\\s+time\\s+zone)?';
+  ending text := E'\\s*\\)?\\s*(?:[,;]|"\\n|$)';
+BEGIN
+  IF statement !~* E'type\\s+timestamp' THEN RETURN NULL; END IF;
+  RETURN (SELECT jsonb_object_agg(attname, coalesce(named_zone, current_setting('TimeZone')))
+    FROM pg_attribute, concat('"?', regexp_replace(attname, E'[][\\\\^$.|?*+(){}]', E'\\\\\\&', 'g'), '"?') spelling,
+      format(E'\\malter\\s+(?:column\\s+)?%s\\s+(?:set\\s+data\\s+)?type\\M', spelling) clause,
+      format(E'\\s+using\\s*\\(?\\s*%s', spelling) of_itself,
+      format(E'\\s+%s%s\\s+at\\s+time\\s+zone\\s+', stamp, of_itself) at_zone,
+      CAST((regexp_match(statement, clause || at_zone || quote_literal('(utc|gmt|[a-z_]+/[a-z_/-]+)'), 'i'))[1] AS text) named_zone
+    WHERE attrelid = root AND attnum > 0 AND atttypid IN ('timestamp'::regtype, 'timestamptz'::regtype)
+      AND statement ~* clause AND statement !~* format('%s(?!%s%s)', clause, CASE WHEN named_zone IS NOT NULL THEN at_zone || quote_literal(named_zone)
+        ELSE format(E'\\s+%s(?:%s(?:\\s*::\\s*%1$s)?)?', stamp, of_itself) END, ending));
+END $$;
+
 CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN PERFORM @mirror@.announce_cast(root, NULL);
+END $$;
+
+-- Writes a table's shape to the log, where it takes its place among the rows of this transaction.
+CREATE OR REPLACE FUNCTION @mirror@.announce_cast (root oid, zones jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE notice json;
 BEGIN
   IF NOT @mirror@.has_old_snapshot() THEN
@@ -143,6 +166,7 @@ BEGIN
     END;
     IF notice IS NULL THEN PERFORM @mirror@.keep_updatable(root); END IF;
   END IF;
+  IF zones IS NOT NULL THEN notice := notice::jsonb || jsonb_build_object('zones', zones); END IF;
   PERFORM @mirror@.emit(coalesce(notice, json_build_object('kind', 'rewritten', 'oid', root::bigint)));
 END $$;
 
@@ -215,4 +239,55 @@ EXCEPTION WHEN lock_not_available THEN
   PERFORM @mirror@.emit_change(root, jsonb_build_object('kind', 'restriction', 'restriction', restriction))
   FROM @mirror@.restriction(root) restriction WHERE restriction IS NOT NULL;
   PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint));
+END $$;
+
+-- The database's own functions, operators and casts that may take over from built-in ones.
+-- Those of citext are known to the mirror, those of intarray answer as the built-in ones do,
+-- and an extension's cast to text gives what the type prints.
+CREATE OR REPLACE FUNCTION @mirror@.routines () RETURNS TABLE (routine name, overloads text) LANGUAGE sql STABLE AS $$
+  WITH own(catalog, id, name, schema, types, required, variadic_type, repeats) AS MATERIALIZED (
+    SELECT tableoid, oid, proname, pronamespace, proargtypes::oid[], pronargs - pronargdefaults, provariadic,
+      EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND proargtypes = p.proargtypes AND oid < 16384)
+    FROM pg_proc p WHERE oid >= 16384 AND prokind <> 'p' AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384)
+    UNION ALL SELECT tableoid, oid, oprname, oprnamespace, array_remove(ARRAY[oprleft, oprright], 0::oid), 1 + (oprleft <> 0)::int, 0::oid,
+      EXISTS (SELECT FROM pg_operator WHERE (oprname, oprleft, oprright) = (o.oprname, o.oprleft, o.oprright) AND oid < 16384)
+    FROM pg_operator o WHERE oid >= 16384 AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid < 16384)
+    UNION ALL SELECT tableoid, oid, 'cast', 'pg_catalog'::regnamespace, ARRAY[castsource, casttarget], 2, 0::oid, false
+    FROM pg_cast WHERE oid >= 16384 AND castmethod = 'f'
+      AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typtype = 'd'))
+  SELECT name, json_agg(json_build_object('schema', nspname, 'required', required, 'variadic', variadic_type <> 0,
+    'repeats_built_in', repeats, 'parameters', ARRAY(
+      WITH RECURSIVE under(place, type, is_array) AS (
+        SELECT place, CASE WHEN variadic_type <> 0 AND place = cardinality(types) THEN variadic_type ELSE type END, false
+        FROM unnest(types) WITH ORDINALITY given(type, place)
+        UNION ALL SELECT place, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, is_array OR typtype <> 'd'
+        FROM under JOIN pg_type ON oid = type WHERE typtype = 'd' OR (typcategory = 'A' AND typelem <> 0))
+      SELECT json_build_object('schema', s.nspname, 'name', typname, 'array', is_array)
+      FROM under JOIN pg_type t ON t.oid = type JOIN pg_namespace s ON s.oid = typnamespace
+      WHERE NOT (typtype = 'd' OR (typcategory = 'A' AND typelem <> 0)) ORDER BY place)) ORDER BY catalog, id)::text
+  FROM own JOIN pg_namespace n ON n.oid = schema
+  WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)' AND NOT EXISTS (
+    SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE (classid, objid, deptype) = (catalog, id, 'e')
+      AND (extname IN ('citext', 'intarray') OR (name = 'cast' AND types[2] = 'text'::regtype)))
+  GROUP BY name
+$$;
+
+-- Tells of them all, if the command that is ending may have added one or changed a name in one. Capture sees to drops.
+CREATE OR REPLACE FUNCTION @mirror@.announce_routines (statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() c WHERE NOT in_extension AND schema_name IS DISTINCT FROM 'pg_temp' AND CASE
+      WHEN classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_extension'::regclass) THEN true
+      WHEN classid = 'pg_proc'::regclass THEN EXISTS (
+        SELECT FROM pg_proc own JOIN pg_proc built_in USING (proname) WHERE own.oid = objid AND built_in.oid < 16384)
+      WHEN NOT starts_with(command_tag, 'ALTER') OR objsubid <> 0 THEN false
+      WHEN classid IN ('pg_namespace'::regclass, 'pg_type'::regclass) OR EXISTS (
+        SELECT FROM pg_class r JOIN pg_type t ON t.oid = reltype JOIN pg_depend ON refobjid = ANY (ARRAY[t.oid, typarray])
+        WHERE c.classid = 'pg_class'::regclass AND r.oid = c.objid AND refclassid = 'pg_type'::regclass AND deptype = 'n')
+        THEN statement ~* 'rename|schema|SQL function' END)
+  THEN
+    IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
+    PERFORM @mirror@.emit(json_build_object('kind', 'routines', 'writer', pg_current_xact_id()::text::bigint,
+      'by_name', json_object_agg(routine, overloads::json)))
+    FROM @mirror@.routines() WHERE @mirror@.is_convertible(overloads) HAVING count(*) > 0;
+  END IF;
 END $$;

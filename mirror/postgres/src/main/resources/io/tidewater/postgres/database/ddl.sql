@@ -181,6 +181,7 @@ BEGIN
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
+  IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_routines(statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(CREATE|ALTER)' THEN PERFORM @mirror@.announce_views(event, statement); END IF;
   IF event = 'sql_drop' OR tag ~ '^(ALTER|REINDEX)' THEN PERFORM @mirror@.announce_renames(event, statement); END IF;
   named := CASE event WHEN 'sql_drop' THEN @mirror@.touched_by_drop(tag) ELSE @mirror@.touched_by(tag, statement) END;
@@ -198,7 +199,8 @@ BEGIN
     INSERT INTO @mirror@.at_commit VALUES (named);
     PERFORM @mirror@.announce_view(oid, 'kept') FROM pg_class WHERE oid = ANY (named) AND relkind = 'v' AND tag <> 'ALTER TYPE';
   ELSE
-    PERFORM @mirror@.announce(root) FROM @mirror@.affected_by(named) root;
+    PERFORM @mirror@.announce_cast(root, CASE WHEN tag = 'ALTER TABLE' THEN @mirror@.cast_zones(root, statement) END)
+    FROM @mirror@.affected_by(named) root;
     -- Whoever renames a label meanwhile cannot see a column that is not committed, so its table is described once more.
     INSERT INTO @mirror@.at_commit SELECT array_agg(DISTINCT attrelid) FROM pg_attribute
     WHERE attrelid = ANY (named) AND CASE WHEN atttypid >= 16384 AND attinhcount = 0

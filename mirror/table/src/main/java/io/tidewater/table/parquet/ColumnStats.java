@@ -50,7 +50,7 @@ public record ColumnStats(
         }
         ColumnType type = former.successor();
         return max != null && (type.isLong() || type.kind() == ColumnType.Kind.NUMERIC)
-                ? new ColumnStats(id, nullCount, 0, former.convert(min), former.convert(max))
+                ? new ColumnStats(id, nullCount, 0, former.convertBound(min, -1), former.convertBound(max, 1))
                 : new ColumnStats(id, nullCount, 0, new Value.OfBytes(new byte[0]), null);
     }
 

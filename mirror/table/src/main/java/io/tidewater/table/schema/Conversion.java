@@ -4,19 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
+import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.codec.DateTimes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A cast that cannot fail and depends on no setting.
+ * A cast that cannot fail.
  *
  * @param size the characters to pad to, or the digits after the point; negative to leave them as they are
+ * @param zone that of a timestamp's wall clock
  */
-public record Conversion(Kind kind, int size) {
+public record Conversion(Kind kind, int size, ZoneId zone) {
     private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+    private static final long BEYOND_ANY_CHANGE_OF_CLOCKS = TimeUnit.DAYS.toMicros(2);
 
     /** Stored by name. */
     public enum Kind {
@@ -27,7 +32,11 @@ public record Conversion(Kind kind, int size) {
         /** An integer or a numeric becomes a numeric that has room for it, or text. */
         NUMBER,
         /** A date becomes a timestamp, and one beyond their range becomes infinity. */
-        MIDNIGHT
+        MIDNIGHT,
+        /** A timestamp gains a time zone. One that leaves the range by that becomes infinity. */
+        INSTANT,
+        /** The reverse. */
+        WALL_CLOCK
     }
 
     public Value apply(Value value, ColumnType from, ColumnType to) {
@@ -42,7 +51,30 @@ public record Conversion(Kind kind, int size) {
                 long micros = LongMath.saturatedMultiply(((Value.OfLong) value).number(), TimeUnit.DAYS.toMicros(1));
                 yield new Value.OfLong(Math.max(micros, -Long.MAX_VALUE));
             }
+            case INSTANT, WALL_CLOCK -> new Value.OfLong(shifted(((Value.OfLong) value).number()));
         };
+    }
+
+    /**
+     * Converts a bound of values. Where the clocks change, a shift does not keep their order.
+     *
+     * @param side -1 for the lower bound, 1 for the upper
+     */
+    Value bound(Value value, int side, ColumnType from, ColumnType to) {
+        Value converted = apply(value, from, to);
+        if (zone.getRules().isFixedOffset()) {
+            return converted;
+        }
+        long micros = LongMath.saturatedAdd(((Value.OfLong) converted).number(), side * BEYOND_ANY_CHANGE_OF_CLOCKS);
+        return new Value.OfLong(Math.max(micros, -Long.MAX_VALUE));
+    }
+
+    private long shifted(long micros) {
+        try {
+            return kind == Kind.INSTANT ? DateTimes.toInstant(micros, zone) : DateTimes.toLocal(micros, zone);
+        } catch (PgException _) {
+            return Long.signum(micros) * DateTimes.TIMESTAMP_INFINITY;
+        }
     }
 
     private Value number(Value value, ColumnType from, ColumnType to) {

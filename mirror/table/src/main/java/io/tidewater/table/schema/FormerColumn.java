@@ -1,5 +1,7 @@
 package io.tidewater.table.schema;
 
+import io.tidewater.pgwire.codec.TimeZones;
+import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -15,6 +17,7 @@ public record FormerColumn(Column column, Conversion conversion, ColumnType succ
     private static final String TOPIC = "former";
     private static final String CAST = "cast";
     private static final String SIZE = "size";
+    private static final String ZONE = "zone";
     private static final String KIND = "kind";
     private static final String PRECISION = "precision";
     private static final String SCALE = "scale";
@@ -29,7 +32,10 @@ public record FormerColumn(Column column, Conversion conversion, ColumnType succ
                     "");
             return new FormerColumn(
                     new Column(column.id() - Column.ID_STEP, column.name(), type, true, Optional.empty(), former),
-                    new Conversion(Conversion.Kind.valueOf(cast), number(former, SIZE)),
+                    new Conversion(
+                            Conversion.Kind.valueOf(cast),
+                            number(former, SIZE),
+                            former.get(ZONE).map(TimeZones::ofId).orElse(ZoneOffset.UTC)),
                     column.type());
         });
     }
@@ -51,6 +57,7 @@ public record FormerColumn(Column column, Conversion conversion, ColumnType succ
         Attributes own = Attributes.of(Map.of(
                 CAST, conversion.kind().name(),
                 SIZE, Integer.toString(conversion.size()),
+                ZONE, conversion.zone().getId(),
                 KIND, column.type().kind().name(),
                 PRECISION, Integer.toString(column.type().precision()),
                 SCALE, Integer.toString(column.type().scale())));
@@ -59,6 +66,11 @@ public record FormerColumn(Column column, Conversion conversion, ColumnType succ
 
     public Value convert(Value value) {
         return conversion.apply(value, column.type(), successor);
+    }
+
+    /** @param side -1 for the lower bound of some values, 1 for the upper */
+    public Value convertBound(Value bound, int side) {
+        return conversion.bound(bound, side, column.type(), successor);
     }
 
     private static int number(Attributes attributes, String name) {

@@ -1,11 +1,17 @@
 package io.tidewater.table.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.tidewater.base.Json;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A function or operator of the source's own that has the name of one of PostgreSQL's, or a cast by a function of its own.
@@ -22,15 +28,44 @@ public record SourceRoutine(
     /** The name under which casts are listed. */
     public static final String CAST = "cast";
 
+    /** What transactions listed with their DDL, as {@code WRITER.NAME}. It counts until {@link #TOPIC} has caught up. */
+    private static final String NEW = "new_routines";
+
+    public SourceRoutine {
+        requireNonNull(schema);
+        parameters = List.copyOf(parameters);
+    }
+
     /** A type, or an array of it. In place of a domain stands its base. */
-    public record Type(String schema, String name, boolean array) {}
+    public record Type(String schema, String name, boolean array) {
+        public Type {
+            requireNonNull(schema);
+            requireNonNull(name);
+        }
+    }
 
     public static Map<String, List<SourceRoutine>> byName(Attributes database) {
-        Map<String, List<SourceRoutine>> routines = new HashMap<>();
-        database.topic(TOPIC)
-                .values()
-                .forEach((name, json) ->
-                        routines.put(name, List.of(Json.parse(json.getBytes(UTF_8), SourceRoutine[].class))));
-        return routines;
+        SetMultimap<String, SourceRoutine> routines = LinkedHashMultimap.create();
+        Stream.concat(Stream.of(TOPIC), writers(database).stream().map(SourceRoutine::topicOfWriter))
+                .forEach(topic -> database.topic(topic)
+                        .values()
+                        .forEach((name, json) -> routines.putAll(
+                                name, List.of(Json.parse(json.getBytes(UTF_8), SourceRoutine[].class)))));
+        return Map.copyOf(Maps.transformValues(routines.asMap(), List::copyOf));
+    }
+
+    public static Attributes attributes(Map<String, List<SourceRoutine>> byName) {
+        return Attributes.of(Maps.transformValues(byName, routines -> Json.text(List.copyOf(routines))));
+    }
+
+    public static String topicOfWriter(long writer) {
+        return NEW + "." + writer;
+    }
+
+    /** The transactions whose lists still count. */
+    public static Set<Long> writers(Attributes database) {
+        return database.topic(NEW).values().keySet().stream()
+                .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
+                .collect(Collectors.toSet());
     }
 }

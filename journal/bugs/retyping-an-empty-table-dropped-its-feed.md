@@ -1,0 +1,11 @@
+# A change of type in an empty table threw away its feed
+
+**Found by** two testers (models), of the clients and of the latest fixes.
+
+**How it showed.** An outbox had 100 inserts and 100 deletes. After `numeric(10,2)` became `numeric(12,4)`, its feed was one `truncate`.
+
+**Cause.** To spare a refill of nothing, capture dropped an empty table and created it under a new id.
+
+**Fix.** The column takes its next id as in any table, and awaits no refill.
+
+**Test.** `RareFormsIT.theFeedOfAnEmptyTableOutlastsAChangeOfType`, which failed without the fix.
