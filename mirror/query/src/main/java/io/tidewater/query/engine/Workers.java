@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Workers implements AutoCloseable {
     private static final int MAX_LOSSES = 8;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
-    private static final Duration TIME_TO_START = Duration.ofSeconds(4);
+    private static final Duration SHORTEST_PROBATION = Duration.ofSeconds(4);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(30);
 
     private final EngineLimits limits;
@@ -32,6 +32,7 @@ final class Workers implements AutoCloseable {
     private final Counter starts;
     private volatile @Nullable WorkerProcess current;
     private long probationsEnd = System.nanoTime();
+    private boolean turnIsTaken;
     private boolean closed;
 
     Workers(EngineLimits limits, LongSupplier quickAnswers, Metrics metrics) {
@@ -95,27 +96,49 @@ final class Workers implements AutoCloseable {
                 }
                 if (losses > 1) {
                     probationEnd = awaitProbation(
-                            Math.min(TIME_TO_START.toNanos() + 2 * (now - start), LONGEST_PROBATION.toNanos()), query);
+                            Math.min(SHORTEST_PROBATION.toNanos() + 2 * (now - start), LONGEST_PROBATION.toNanos()),
+                            query);
                 }
             }
         }
     }
 
-    /** Returns when the stretch begins, and says when it ends. */
+    /** Returns when the stretch begins, and says when it ends. A worker's start can take any time, so it is not counted. */
     private long awaitProbation(long nanos, RunningQuery query) {
-        long start;
-        synchronized (this) {
-            long now = System.nanoTime();
-            start = now + Math.max(0, probationsEnd - now);
-            probationsEnd = start + nanos;
+        awaitTurn(query);
+        long end;
+        try {
+            current().awaitReady(query);
+        } catch (Link.Broken _) {
+            // If no worker can start, the next try says so.
+        } finally {
+            end = beginProbation(nanos);
         }
+        return end;
+    }
+
+    private void awaitTurn(RunningQuery query) {
         query.waitFor(() -> {
-            while (System.nanoTime() - start < 0) {
+            while (!takeTurn()) {
                 query.check();
                 Environment.SYSTEM.sleep(CHECK_INTERVAL);
             }
         });
-        return start + nanos;
+    }
+
+    private synchronized boolean takeTurn() {
+        if (turnIsTaken || System.nanoTime() - probationsEnd < 0) {
+            return false;
+        }
+        turnIsTaken = true;
+        return true;
+    }
+
+    /** Returns when the stretch ends. */
+    private synchronized long beginProbation(long nanos) {
+        probationsEnd = System.nanoTime() + nanos;
+        turnIsTaken = false;
+        return probationsEnd;
     }
 
     @Override

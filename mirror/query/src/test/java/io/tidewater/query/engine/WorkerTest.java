@@ -17,6 +17,8 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -211,6 +215,31 @@ class WorkerTest {
         culpritFailed.complete(null);
 
         assertThat(neighbour.join()).containsExactly("3");
+    }
+
+    @Test
+    void aWorkersSlowStartDoesNotUseUpAProbation() {
+        var kills = new AtomicInteger();
+        var culprit = new Rows(THREE_ROWS, HEAVY, () -> {
+            long pid = figure(Gauges.WORKER_PID);
+            if (kills.incrementAndGet() == 2) {
+                Thread.ofPlatform().start(() -> pauseTheWorkerAfter(pid));
+            }
+            killWorker();
+        });
+
+        assertThatThrownBy(() -> rows(COUNT, culprit)).hasMessageContaining("has ended");
+
+        assertThat(kills).hasValue(3);
+    }
+
+    private static void pauseTheWorkerAfter(long pid) {
+        var next = new AtomicLong();
+        Eventually.until("another worker starts", () -> {
+            next.set(METRICS.gauges().getOrDefault(Gauges.WORKER_PID, 0).longValue());
+            return next.get() > 0 && next.get() != pid;
+        });
+        Programs.run(List.of("sh", "-c", "kill -STOP %1$d; sleep 8; kill -CONT %1$d".formatted(next.get())));
     }
 
     private static void killWorker() {
