@@ -298,3 +298,34 @@ When a wiped store node came back, the sound leader restarted its log for "Log e
 | Not checked | B7, B9, B11, B12, D11 to D14, D16, D22, D25, D26, D28, D31, D33, D38, D41, D43, D48 to D51, D53 to D57, D59, D60, D62 to D65, D68 to D83, D87 to D90, D92 |
 
 No run went above about 1,000 commits a second, reached the backlog's bound, or was an upgrade. Users, views, exclusions and DDL under `event_triggers = off` were not run.
+
+## The eighth check, at `8cc60f23`
+
+A model that wrote none of the code made these runs, one at a time on 10 shared cores, at a load of 16 to 219. No commit was lost or doubled, and no answer that was compared with the source or a replay was wrong.
+No wrong answers were planted, and the new checkers `edges` and `rest` have never been seen to fail.
+
+| checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|
+| `built-in`, 11 nodes | 140101 | 15: lost large packets, cuts, kills, pauses, a clock jump, a twin | 37,809 | 12,598 | Held. But nothing committed for 12 s, `live` once stood for 24 s under three faults, and 3 of 46 Iceberg reads got errors. |
+| `postgres` on 18, two capture nodes | 140102 | 8: dropped slots, a failover, a restore, a crash, a backlog, wipes | 4,534 | 4,072 | Held. |
+| `fast`, with small bounds and store errors | 140103 | 4: lost large packets, a kill of all, apply without the store | 127,252 | 24,290 | Held, with 1,434 refusals at the bound. Nothing committed for 10 s and 16 s. |
+| `peak`, `query.agreement = off` | 140107 | A query node killed, and the source's leader paused, at 13,000 commits a second | 503,945 | 3,893 | Held. Nothing committed for 12 s around the pause of 10 s. |
+| `tidewater chaos --isolate --dashboards` | 140108 | 5: power losses, a slow disk, a cut, a pause | 4,059 | 5,511 | Held. |
+| `guard` on 18 | 140104 | 11 | | | Void: its arguments let it wipe the only store node. |
+| `guard` on 18 | 140110 | 8: 2 failovers, a crash, kills, a cut, lost stores | 2,511 | 3,414 | **Failed** in one read, of a `security_invoker` view over a table without a grant. |
+| Unread swaps of names | 140112, 140113 | 20 crashes | | 10,480 | Held. |
+| `edges`: keys of every type, edge values, widenings | 140105, 140106 | | | | Neither finished, by mistakes in the script. |
+| `edges`, built-in source | 140105 | 5: kills, pauses | 1,124 | 3,297 | Held. |
+| `edges` on 18 | 140106 | 3: kills, a pause | 1,429 | 4,420 | Held. One `index create` exited 1. |
+| The age of a feed's entries, twice | | None | 750 | 4 cases | **Failed** in the second run: the feed of a trickle of writes did not expire. |
+| Commits of odd forms | | None | 149 | 8 cases | **Failed** in one: apply ran out of heap after 1,500 columns were added. |
+| Added columns, three times | | Apply was killed | | 9 cases | **Failed** in the same way in three. The controls held, and so did a query node. |
+| `rest` | 140111 | All down, two store disks emptied, a damaged snapshot | 21 | 13 checks | Held. |
+| Pins of a lost query node, twice | | 3 kills | | 3 cases | **Failed** 2 of 2: deleted values stayed in log entries. The control held. |
+
+| how far | promises |
+|---|---|
+| **Broken** | D76, by the feed and the pins; D5, and B1 as a stall of `applied`, by the added columns; D54 and D70, by one read. D7's targets were missed in three runs, at this load. |
+| Held | B2 to B7, D1 to D4, D13, D17 to D20, D23, D24, D28, D31, D34 to D37, D39, D46, D50, D84, D85, D90. B1 and D5 in all other runs. |
+| In part | B8: 120,000 rows. B9: 1.7M rows pending. B10: answers, not counts of files. B11: 16,300/s for 5 s. D6: pauses, one clock jump. D8: two power losses, wipes, no old disk drawn. D9, D10, D12, D40, D74: recovery, not times. D11: one twin. D15: no early `72000`, one look at garbage. D16: no false alarm. D21, D25, D29, D91: the statements of `edges`. D26, D49, D61: a few requests. D27: time-outs. D30. D33: a damaged snapshot at a start; no statement met a bad block. D41, D55, D68, D69, D72, D73: the cases of `guard`. D42: the application's DDL. D44: needless copies after lost receipts recur (known). D45: memory not measured. D47, D48: nothing lost, no damage to the store. D52. D58, D78: no query node ended. D66: only the triggers above. D67. D77: one feed of 8,000 steps, counted. D86: 4 catch-ups, no standby. |
+| Not checked | B12, D14, D22, D32, D38, D43, D51, D53, D56, D57, D59, D60, D62 to D65, D71, D75, D79 to D83, D87 to D89, D92 |
