@@ -1,4 +1,4 @@
-# `postgres install` with a new exclusion stops a running capture (open)
+# `postgres install` with a new exclusion stops a running capture
 
 **Found by** a tester (a model) who added a pattern to the file, and ran `postgres install` before `up`.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `install` records the file's settings in the database. `up` compares the file with those, and so does not restart capture.
 
-There is no test, and no fix has been tried. `install` could restart capture when `Exclusions.awaitRestart` held before it.
+**Fix.** `install` makes that comparison first, and restarts the capture nodes of its folder if the file differed. One on another host still needs a restart by hand, as after `up`.
+
+**Test.** `PostgresIT.mirrorsPgbenchIntoMinio` checks that the old process has ended, and that the column is gone.

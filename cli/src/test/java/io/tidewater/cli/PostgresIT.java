@@ -84,6 +84,7 @@ class PostgresIT {
                 assertVerifyOutwaitsANewCopy(cluster, source);
 
                 assertARunningCaptureTakesUpAnExclusion(cluster, source, live);
+                assertInstallRestartsCaptureForAnExclusion(cluster, source, live);
 
                 assertThat(cluster.run("status", "--json").out())
                         .containsPattern("(?s)(\"highest_position\"\\s*:\\s*[1-9].*){3}");
@@ -171,6 +172,25 @@ class PostgresIT {
                 TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
         TestCluster.update(live, "SET tidewater.min_position = " + position);
         assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_branches")).containsExactly("1|4711");
+    }
+
+    private static void assertInstallRestartsCaptureForAnExclusion(
+            TestCluster cluster, Connection source, Connection live) throws SQLException {
+        LocalCluster local = cluster.local();
+        ProcessHandle before = local.process("capture-1").orElseThrow();
+        local.reconfigured(local.config()
+                .withSettings(Map.of("source.exclude_columns", "pgbench_branches.filler,pgbench_tellers.filler")));
+
+        cluster.run("postgres install").succeeded();
+
+        assertThat(before.isAlive()).as("the capture that has the old settings").isFalse();
+        cluster.run("up").succeeded();
+        TestCluster.update(source, "UPDATE pgbench_tellers SET tbalance = 4711, filler = 'hidden'");
+        String position =
+                TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
+        TestCluster.update(live, "SET tidewater.min_position = " + position);
+        assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_tellers WHERE tid = 1"))
+                .containsExactly("1|1|4711");
     }
 
     private static void assertCharsOrderByTheirBytes(TestCluster cluster, Connection source) throws SQLException {

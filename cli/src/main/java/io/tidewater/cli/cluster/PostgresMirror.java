@@ -51,14 +51,23 @@ public final class PostgresMirror {
         show(config, Readiness.check(config));
     }
 
-    /** Checks the database of a mirror that exists, and sets it up again. */
-    public static void reinstall(ClusterConfig config) {
+    /** Checks the database of a mirror that exists, and sets it up again. Capture is restarted if its choice is older. */
+    public static void reinstall(LocalCluster cluster) {
+        ClusterConfig config = cluster.config();
         show(config, Readiness.checkAgain(config));
+        // Once the database has these settings, `up` cannot tell that capture lacks them.
+        boolean restart = awaitsRestart(config);
         install(config);
         try (Link link = Primaries.sole(config).connect()) {
             if (Trace.overrule(link)) {
                 System.out.println(
                         "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
+            }
+        }
+        if (restart) {
+            for (String name : stopCapture(cluster)) {
+                System.out.printf("Restarting %s with the file's choice of tables and columns.%n", name);
+                cluster.start(name, false);
             }
         }
         System.out.println("Tables and columns that the mirror has withheld stay out, even if they are listed above.");

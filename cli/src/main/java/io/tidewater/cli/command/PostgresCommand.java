@@ -31,7 +31,7 @@ public final class PostgresCommand {
     @Command(
             description = "Sets the database up again, as after `uninstall` or a restore from before the mirror began.")
     void install(@Mixin DirOption folder) {
-        PostgresMirror.reinstall(open(folder).config());
+        PostgresMirror.reinstall(open(folder));
     }
 
     @Command(
