@@ -47,6 +47,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Follower implements AutoCloseable {
     private static final int BYTES_PER_READ = 2 << 20;
+
+    /** Nothing is published during a read, and under steady commits the queue may never be empty. */
+    private static final Duration TIME_PER_READ = Duration.ofMillis(100);
+
     private static final Duration COPY_PATIENCE = Duration.ofMillis(2);
 
     private enum Stage {
@@ -214,6 +218,7 @@ final class Follower implements AutoCloseable {
     }
 
     private void decode(Duration wait) {
+        long began = System.nanoTime();
         for (int bytes = 0; bytes < BYTES_PER_READ; ) {
             if (finishing != null && !finishing.getAsBoolean()) {
                 return;
@@ -222,7 +227,7 @@ final class Follower implements AutoCloseable {
             int taken = slot.queue().poll(bytes == 0 ? wait : Duration.ZERO, this::take);
             receivedNanos = taken > 0 ? System.nanoTime() : receivedNanos;
             silentNanos = System.nanoTime() - receivedNanos;
-            if (taken == 0) {
+            if (taken == 0 || receivedNanos - began > TIME_PER_READ.toNanos()) {
                 return;
             }
             bytes += taken;

@@ -21,6 +21,29 @@ import org.junit.jupiter.api.Test;
 class StreamTest extends OnEachVersion {
     private static final String LARGE = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 1000) i)";
 
+    /** Beside many tables a look at the catalog outlasts the pause between two commits. All of them are under 2 MB. */
+    @Test
+    void steadySmallCommitsArePublishedWhileTheyGoOn() throws InterruptedException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)", """
+                DO $$ BEGIN FOR i IN 1..300 LOOP EXECUTE format('CREATE TABLE idle_%s (id serial PRIMARY KEY, v text)', i); END LOOP; END $$""");
+        rig.start();
+        rig.settled();
+        int next = 0;
+        while (next < 300) {
+            insertAndPause(next++);
+        }
+        long mark = PostgresCaptureNode.positionOf(rig.endOfLog(), rig.config(), rig.store);
+        while (next % 100 != 0 || rig.published().position().value() < mark) {
+            assertThat(next).as("commits with none published").isLessThan(10_000);
+            insertAndPause(next++);
+        }
+    }
+
+    private void insertAndPause(int id) throws InterruptedException {
+        rig.sql("INSERT INTO t VALUES (%d)".formatted(id));
+        Thread.sleep(1);
+    }
+
     @Test
     void keysChangeChainAndSwap() {
         rig.sql(
