@@ -25,3 +25,9 @@
 | A limit that is no constant, such as a parameter, becomes a test of `row_number`, which had no order. | That number follows the arms, after any order that it has. |
 
 `DifferentialTest.aCorrelatedLimitTakesTheFirstRowOfTheFirstArm` and `aCorrelatedLimitTakesTheArmsOfASharedUnionInTurn` had thirteen cases that failed before. The generator's `arms_query` draws such limits, and its first 6,000 queries gave no difference.
+
+**A third try to break it** made a set from the union's rows. `(SELECT p.own UNION ALL SELECT '{fallback}') u(list), unnest(list) e` gave all first elements before any second one, since the place in the set was sorted before the arm.
+`Arms` now knows how deeply each slot is nested, and puts an arm's number before the sets within it and after those around it. A `row_number() OVER ()` under such a limit follows the arms too, also within an expression.
+Five cases of `DifferentialTest.aCorrelatedLimitTakesArmsAndSetsAsTheyAreNested` failed before.
+
+The tester's generator went from 89 differences in 878 queries to 3 in 2,509. Two made sets from equal rows of a table with no key, whose elements mix. One had an uncorrelated `OFFSET`, for which the arms have no order.

@@ -11,3 +11,5 @@
 **Test.** The table `printed` in `generated-columns.sql`, which failed without the fix.
 
 **Cost.** Such a column gets `0A000` before version 18, also where all writers have the default settings.
+
+**A tester (a model) who read this fix** found that the text of an `ltree` was refused too. The mirror cannot see into an extension's type, and `cube` does print floats, so `ConventionRules` lists those that are safe. The types of `ltree` are now among them (the table `paths`).

@@ -9,3 +9,7 @@
 **Fix.** Its key for ordering begins with its length. There is no cost.
 
 **Test.** `RareFormsIT.aShorterOidvectorComesFirst`, which failed without the fix.
+
+**A tester (a model) who read this fix** found that `min` and `max` took the new order too, where PostgreSQL has only those of arrays. They use the array's key again (`DifferentialTest.theExtremesOfOidvectorsAreThoseOfArrays`).
+
+**Open.** A cast to `oid[]` starts at 1 here and at 0 in PostgreSQL, so it compares otherwise with other arrays.

@@ -27,6 +27,9 @@ CREATE TABLE printed (id int PRIMARY KEY, f float8, b bytea, digits text GENERAT
   exact numeric(8, 2) GENERATED ALWAYS AS (round(f::numeric * 7, 2)) STORED, twice float8 GENERATED ALWAYS AS (f * 2) STORED,
   spelled text GENERATED ALWAYS AS (f::numeric::text) STORED);
 INSERT INTO printed SELECT id, 1, '' FROM generate_series(1, 100000) id;
+CREATE EXTENSION ltree;
+CREATE TABLE paths (id int PRIMARY KEY, path ltree, spelled text GENERATED ALWAYS AS (path::text) STORED);
+INSERT INTO paths VALUES (1, 'a.b');
 -- after
 BEGIN; SET LOCAL extra_float_digits = 0; SET LOCAL bytea_output = escape; INSERT INTO printed VALUES (0, 0.1::float8 + 0.2::float8, 'a'); COMMIT;
 ALTER TABLE late ALTER tax TYPE numeric(12, 4);
@@ -38,6 +41,7 @@ INSERT INTO vault VALUES (1, 1234);
 SELECT digits FROM printed WHERE id = 0; -- or 0A000
 SELECT bytes FROM printed WHERE id = 0; -- or 0A000
 SELECT hex, exact, twice, spelled FROM printed WHERE id = 0;
+SELECT spelled FROM paths;
 SELECT * FROM lines ORDER BY id;
 SELECT l, to_json(l) FROM lines l GROUP BY id ORDER BY id;
 SELECT id FROM totals WHERE total IN (SELECT total FROM lines) ORDER BY id;

@@ -510,6 +510,25 @@ class RareFormsIT {
     }
 
     @Test
+    void aDumpLeavesOutACollationWithRules() throws SQLException {
+        change("""
+                CREATE SCHEMA sorted;
+                CREATE COLLATION sorted.ruled (provider = icu, locale = 'und', rules = '&b < a');
+                CREATE COLLATION sorted.plain FROM "C";
+                CREATE TABLE sorted.words (a text COLLATE sorted.ruled, b text COLLATE sorted.plain);
+                INSERT INTO sorted.words VALUES ('a', 'a')""");
+        awaitRow("SELECT a FROM sorted.words ORDER BY a, b");
+
+        String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
+        var dump = cluster.client("pg_dump", "--verbose", "--schema-only", "--schema=sorted", url);
+
+        assertThat(dump.out())
+                .contains("CREATE COLLATION sorted.plain", "COLLATE sorted.ruled")
+                .doesNotContain("CREATE COLLATION sorted.ruled");
+        assertThat(dump.err()).contains("dumps leave out the collation sorted.ruled");
+    }
+
+    @Test
     void aShorterOidvectorComesFirst() throws SQLException {
         assertSame(
                 "SELECT '10'::oidvector < '9 1'::oidvector, '10'::int2vector < '9 1'::int2vector",

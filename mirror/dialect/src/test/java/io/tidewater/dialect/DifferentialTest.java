@@ -331,6 +331,34 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT e FROM (SELECT ARRAY[9, p.id] UNION ALL SELECT ARRAY[-5]) u(list), unnest(list) e",
+                "SELECT unnest(list) FROM (SELECT ARRAY[9, p.id] UNION ALL SELECT ARRAY[-5]) u(list)",
+                "WITH w AS MATERIALIZED (SELECT unnest(list) FROM (SELECT ARRAY[9, 8] UNION ALL SELECT ARRAY[-5]) u(list)) TABLE w",
+                "SELECT unnest(list) FROM (SELECT ARRAY[9, p.id] UNION ALL SELECT ARRAY[-5]) u(list) UNION ALL SELECT -6",
+                "SELECT x FROM (SELECT ARRAY[9, p.id] UNION ALL SELECT ARRAY[-5]) u(list), unnest(list) e, LATERAL (SELECT e UNION ALL SELECT -e) v(x)",
+                "SELECT x FROM pairs q, unnest(ARRAY[9, q.id]) e, LATERAL (SELECT e UNION ALL SELECT -e) v(x) WHERE q.id = p.id",
+                "SELECT 100 * row_number() OVER () + x FROM (VALUES (9), (p.id) UNION ALL SELECT -5) u(x)"
+            })
+    void aCorrelatedLimitTakesArmsAndSetsAsTheyAreNested(String rows) {
+        var query = Probe.of("""
+                SELECT (%1$s LIMIT 1 OFFSET 1), nullif((%1$s LIMIT 1 OFFSET 1), -7),
+                  (%1$s LIMIT 1 OFFSET least(p.id, 1)), nullif((%1$s LIMIT 1 OFFSET least(p.id, 1)), -7)
+                FROM pairs p ORDER BY id""".formatted("SELECT e FROM (%s) s(e) WHERE e <> p.id + 1000".formatted(rows)));
+
+        assertThat(mirror.answer(query, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, query));
+    }
+
+    @Test
+    void theExtremesOfOidvectorsAreThoseOfArrays() {
+        var query = Probe.of(
+                "SELECT min(x::oidvector)::text, max(x::oidvector)::text FROM unnest(ARRAY['10', '1 2 3', NULL, '9 1']) x");
+
+        assertThat(mirror.answer(query, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, query));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "MATERIALIZED"})
     void aCorrelatedLimitTakesTheArmsOfASharedUnionInTurn(String materialized) {
         var query = Probe.of("""

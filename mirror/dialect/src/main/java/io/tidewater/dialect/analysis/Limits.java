@@ -27,7 +27,7 @@ final class Limits {
                 || !rows.project(rows.values()).isCorrelated()) {
             return rows;
         }
-        Input all = rows.arranged(cut.sorted().uncut()).asInput(functions);
+        Input all = rows.arranged(cut.sorted().uncut().usually(cut.usual())).asInput(functions);
         List<NamedValue> numbered = new ArrayList<>(all.names().columns());
         numbered.add(new NamedValue("", Aggregate.numbering("row_number", all.order())));
         Input input = Rows.of(all.plan(), List.of(), numbered).asInput(functions);

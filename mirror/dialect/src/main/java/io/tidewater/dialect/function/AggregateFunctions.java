@@ -162,7 +162,12 @@ final class AggregateFunctions {
             throw Resolution.missing(name, false, List.of(value.type()));
         }
         Site all = site.under(site.clauses().plain());
-        Expr key = Comparisons.orderKey(site.functions(), value);
+        // PostgreSQL has these only for arrays, whose order is not that of an oidvector.
+        Expr key = Comparisons.orderKey(
+                site.functions(),
+                value.type().identity() == PrintedType.OIDVECTOR && value.type().is(Kind.ARRAY)
+                        ? Core.relabel(value, SqlType.OID.array())
+                        : value);
         if (Decimals.isRescaled(value)) {
             return Decimals.rescaled(
                     all.aggregate(name, key.type(), key),

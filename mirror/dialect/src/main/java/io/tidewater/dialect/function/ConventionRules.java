@@ -24,6 +24,9 @@ import java.util.regex.Pattern;
 public final class ConventionRules {
     private static final Pattern DATED_RANGE = Pattern.compile("(date|ts|tstz)(multi)?range");
 
+    /** The types of extensions that are known to print alike under all settings. */
+    private static final Set<String> PLAIN_TEXTS = Set.of("citext", "hstore", "ltree", "lquery", "ltxtquery");
+
     private ConventionRules() {}
 
     static void define(FunctionTable table) {
@@ -133,8 +136,7 @@ public final class ConventionRules {
             conventions.dependOn(Convention.DATE_STYLE);
         } else if (name.matches("point|line|lseg|box|path|polygon|circle")) {
             conventions.dependOn(Convention.FLOAT_DIGITS);
-        } else if (type.identity() instanceof UserType
-                && !Set.of("citext", "hstore").contains(name)) {
+        } else if (type.identity() instanceof UserType && !PLAIN_TEXTS.contains(name)) {
             List.of(Convention.DATE_STYLE, Convention.FLOAT_DIGITS, Convention.BYTEA_OUTPUT)
                     .forEach(conventions::dependOn);
             if (conventions.times().style().intervals() != IntervalStyle.POSTGRES) {

@@ -272,6 +272,11 @@ public sealed interface Plan {
                     distinctOn, Stream.concat(order.stream(), usual.stream()).toList(), limit, offset);
         }
 
+        /** Whether it sorts only to keep the usual order, so that more which is known of that may come between its keys. */
+        public boolean isMerelyUsual() {
+            return !usual.isEmpty() && usual.equals(order);
+        }
+
         public boolean isCut() {
             return !limit.isNull() || !offset.isNull();
         }

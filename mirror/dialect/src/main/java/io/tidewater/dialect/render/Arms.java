@@ -21,8 +21,13 @@ import java.util.stream.Stream;
  * queries lean on that for a fallback, so a sort that {@link Ties} adds must follow it.
  *
  * @param order by arm, and then by the arm's own order. It is empty if the rows come from no UNION ALL.
+ * @param nesting for a slot, how many of those keys belong to loops around the one that yields it. If absent, all do.
  */
-record Arms(Plan rows, List<SortKey> order) {
+record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
+    Arms(Plan rows, List<SortKey> order) {
+        this(rows, order, Map.of());
+    }
+
     /** Numbers the arms within common tables, once for all their readers. */
     static final class Tables {
         private final Map<CommonTable, Arms> numbered = new HashMap<>();
@@ -46,8 +51,8 @@ record Arms(Plan rows, List<SortKey> order) {
     /** The engine mixes the arms when it flattens a correlated limit, and numbers all rows anyway. */
     static Plan.Select inTurn(Plan.Select select, boolean withinCorrelated, Tables tables) {
         Plan.Arrangement cut = select.arrangement();
-        if (withinCorrelated && select.outputs().stream().map(Projection::value).anyMatch(Arms::isPlace)) {
-            select = placed(select, of(select.from(), tables));
+        if (withinCorrelated) {
+            select = placed(select, tables);
         }
         if (!cut.isCut() || !cut.order().isEmpty() || select.outputs().isEmpty() || !select.isCorrelated()) {
             return select;
@@ -56,23 +61,57 @@ record Arms(Plan rows, List<SortKey> order) {
         return arms.order.isEmpty()
                 ? select
                 : select.reading(arms.rows)
-                        .arranged(new Plan.Arrangement(
-                                cut.distinctOn(), concat(cut.usual(), arms.order), cut.limit(), cut.offset()));
+                        .arranged(new Plan.Arrangement(cut.distinctOn(), arms.orderOf(cut), cut.limit(), cut.offset()));
     }
 
     /** A correlated limit that is no constant becomes a test of such a number. */
-    private static boolean isPlace(Expr value) {
-        return value instanceof Aggregate call && call.function().equals("row_number");
+    private static boolean hasPlace(Expr value) {
+        return value.contains(
+                part -> part instanceof Aggregate call && call.function().equals("row_number"));
     }
 
-    private static Plan.Select placed(Plan.Select select, Arms from) {
-        Sequence sequence = Sequence.by(from.order);
-        return select.reading(from.rows)
+    /** With row numbers that follow the arms. */
+    static Plan.Select placed(Plan.Select select, Tables tables) {
+        if (select.outputs().stream().map(Projection::value).noneMatch(Arms::hasPlace)) {
+            return select;
+        }
+        Arms from = of(select.from(), tables);
+        return from.order.isEmpty() ? select : from.placing(select);
+    }
+
+    private Plan.Select placing(Plan.Select select) {
+        boolean replaces =
+                rows instanceof Plan.Select input && input.arrangement().isMerelyUsual();
+        return select.reading(rows)
                 .projecting(select.outputs().stream()
-                        .map(output -> isPlace(output.value())
-                                ? new Projection(output.slot(), sequence.inWindows(output.value()))
-                                : output)
+                        .map(output -> new Projection(output.slot(), placing(output.value(), replaces)))
                         .toList());
+    }
+
+    private Expr placing(Expr value, boolean replaces) {
+        if (!hasPlace(value)) {
+            return value;
+        }
+        return replaces && value instanceof Aggregate
+                ? Aggregate.numbering("row_number", order)
+                : Sequence.by(order).inWindows(value);
+    }
+
+    /** The whole order of a select from these rows: its own, and then its usual one with the arms in their places. */
+    List<SortKey> orderOf(Plan.Arrangement arrangement) {
+        List<SortKey> keys = new ArrayList<>(arrangement.isMerelyUsual() ? List.of() : arrangement.order());
+        int taken = 0;
+        for (SortKey key : arrangement.usual()) {
+            int around = Math.max(taken, nestingOf(key.value()));
+            keys.addAll(order.subList(taken, around));
+            keys.add(key);
+            taken = around;
+        }
+        return concat(keys, order.subList(taken, order.size()));
+    }
+
+    private int nestingOf(Expr value) {
+        return nesting.getOrDefault(value, order.size());
     }
 
     static Arms of(Plan plan, Tables tables) {
@@ -83,8 +122,13 @@ record Arms(Plan rows, List<SortKey> order) {
             case Plan.Join join -> {
                 Arms left = of(join.left(), tables);
                 Arms right = of(join.right(), tables);
+                Map<Expr, Integer> nesting = new HashMap<>();
+                join.left().slots().forEach(slot -> nesting.put(slot, left.nestingOf(slot)));
+                join.right().slots().forEach(slot -> nesting.put(slot, left.order.size() + right.nestingOf(slot)));
                 yield new Arms(
-                        new Plan.Join(join.type(), left.rows, right.rows, join.on()), concat(left.order, right.order));
+                        new Plan.Join(join.type(), left.rows, right.rows, join.on()),
+                        concat(left.order, right.order),
+                        nesting);
             }
             case Plan.Reference reference
             when !reference.table().isRecursive() ->
@@ -101,7 +145,13 @@ record Arms(Plan rows, List<SortKey> order) {
         }
         List<Projection> keys = new ArrayList<>();
         List<SortKey> order = from.shownBy(select, keys);
-        return new Arms(from.under(select, keys), order);
+        Map<Expr, Integer> nesting = new HashMap<>();
+        if (select.arrangement().sorted().order().isEmpty()) {
+            select.outputs().stream()
+                    .filter(output -> from.nesting.containsKey(output.value()))
+                    .forEach(output -> nesting.put(output.slot(), from.nestingOf(output.value())));
+        }
+        return new Arms(from.under(from.placing(select), keys), order, nesting);
     }
 
     private static Arms numbered(Plan.Combination union, Tables tables) {
@@ -133,14 +183,18 @@ record Arms(Plan rows, List<SortKey> order) {
                         .skip(reference.slots().size())
                         .map(slot -> Slot.holding(slot.type(), List.of(slot)))
                         .toList());
+        Map<Expr, Integer> moved = new HashMap<>();
+        nesting.forEach((slot, around) -> moved.put(slots.get(own.indexOf(slot)), around));
         return new Arms(
-                new Plan.Reference(reference.table(), slots), SortKey.map(order, key -> slots.get(own.indexOf(key))));
+                new Plan.Reference(reference.table(), slots),
+                SortKey.map(order, key -> slots.get(own.indexOf(key))),
+                moved);
     }
 
     /** The order of a select from these rows, by new outputs that are added to {@code keys}. */
     private List<SortKey> shownBy(Plan.Select select, List<Projection> keys) {
         List<SortKey> stored = Ties.primaryKeys(rows).map(SortKey::ascending).toList();
-        return SortKey.map(concat(select.arrangement().sorted().order(), concat(order, stored)), value -> {
+        return SortKey.map(concat(orderOf(select.arrangement()), stored), value -> {
             keys.add(Projection.of(value));
             return keys.getLast().slot();
         });

@@ -173,7 +173,7 @@ public final class PlanWriter {
                         .flatMap(recursion -> stopping(select, recursion))
                         .orElseGet(() -> select(Partitions.keptApart(
                                 commonTables.isInCopy()
-                                        ? Ties.broken(select, arms)
+                                        ? Ties.broken(Arms.placed(select, arms), arms)
                                         : Arms.inTurn(select, outerValues.isWithinCorrelated(), arms))));
             case Plan.Grouping grouping ->
                 commonTables.deeper(

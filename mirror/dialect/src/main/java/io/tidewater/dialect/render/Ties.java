@@ -96,8 +96,8 @@ final class Ties {
             // Rows that were alike may differ in their windows.
             Stream<Expr> windows =
                     values(outputs).flatMap(value -> value.parts().stream()).filter(Aggregate.class::isInstance);
-            order = ties.sequence.after(
-                    Sequence.by(keys(windows)).after(Sequence.by(cut.usual()).after(order)));
+            order = ties.sequence.after(Sequence.by(keys(windows))
+                    .after(arms.orderOf(Plan.Arrangement.ordered(order).usually(cut.usual()))));
         }
         return select.reading(arms.rows())
                 .projecting(outputs)

@@ -200,6 +200,7 @@ public final class CatalogRows {
         }
         feeds.forEach(table -> OwnExtension.addMember("pg_class", Part.FEED.oid(table), out));
         types().opaqueIds().forEach(oid -> OwnExtension.addMember("pg_type", oid, out));
+        collations().unrestorable().forEach(collation -> OwnExtension.addMember("pg_collation", collation.id(), out));
     }
 
     /** By these pg_dump has the restored table compute the columns, and does not read them. */
@@ -233,7 +234,7 @@ public final class CatalogRows {
         }
     }
 
-    /** A sentence for each view, column or foreign key that the user is granted, and that no dump could restore. */
+    /** A sentence for each view, column, collation or foreign key that the user is granted, and that no dump could restore. */
     public List<String> leftOutOfDumps() {
         Stream<String> ofViews = viewDependencies().unrestorable().stream()
                 .map(view -> new QualifiedName(
@@ -247,7 +248,10 @@ public final class CatalogRows {
                                 .map(column -> new QualifiedName(table.namespace(), table.name()).printed() + "."
                                         + Quoting.identifierIfNeeded(column.name())))
                 .map("dumps leave out the generated column %s, since the mirror lacks its expression"::formatted);
-        return Streams.concat(ofViews, ofColumns, foreignKeys().leftOutOfDumps())
+        Stream<String> ofCollations = collations().unrestorable().stream()
+                .map(collation -> new QualifiedName(collation.schema(), collation.name()).printed())
+                .map("dumps leave out the collation %s, since they cannot state its rules"::formatted);
+        return Streams.concat(ofViews, ofColumns, ofCollations, foreignKeys().leftOutOfDumps())
                 .toList();
     }
 

@@ -47,6 +47,13 @@ final class CollationRows {
         return used.stream().map(SourceCollation::schema).toList();
     }
 
+    /** The catalog is PostgreSQL 15's and has no rules, so a dump would create another order under the same name. */
+    List<SourceCollation> unrestorable() {
+        return used.stream()
+                .filter(collation -> !collation.recipe().rules().isEmpty())
+                .toList();
+    }
+
     void addTo(SystemRows out) {
         out.add().with("oid", Collations.DEFAULT).with("collname", "default").with("collprovider", "d");
         out.add()
