@@ -16,7 +16,7 @@ That list is kept apart, under its writer, since an older look or an overlapping
 
 **Cost.** The database has the new attributes `routines.NAME` and `new_routines.XID.NAME`. DDL that may touch such a routine lists them all in the log. A parameter of a domain counts as one of its base, so such a routine has calls on the base refused too.
 
-**Not covered.** No trigger fires under `event_triggers = off`, and neither of two overlapping transactions sees a routine that one creates under a name that the other gives to its schema or type. Those wait for the next look.
+**Not covered.** No trigger fires under `event_triggers = off`, and neither of two overlapping transactions sees a routine that one creates under a name that the other gives to its schema or type. Those wait for the next look, and the first has a test that is marked as a known bug.
 `intarray` is trusted to answer as the built-in operators do, though it rejects a null element. A cast that the source declares implicit is not followed in choosing among overloads.
 
 **Tried to break it.** `IS DISTINCT FROM NULL`, `trim` and `substring … FROM` were refused beside a routine that PostgreSQL never chooses for them. They are answered again, and the test has them.

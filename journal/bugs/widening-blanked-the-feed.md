@@ -25,3 +25,5 @@ A timestamp without a modifier counts as one of six digits.
 Any other `USING` is never applied to older entries, since it may call anything.
 
 **Tried to break it.** Twelve widenings in one statement kept their older values, also under filters. Iceberg and deletes were not tried.
+
+**Other spellings.** A model that read the fix for time zones found that `USING CAST(c AS timestamptz)`, `pg_catalog.timestamptz` and a comment after the clause still gave null. `cast_zones` now knows them, and `RareFormsIT.andDoSoUnderOtherSpellingsOfTheCastButNoOtherExpression` checks that. A comment within the clause still gives null.

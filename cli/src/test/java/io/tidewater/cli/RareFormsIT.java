@@ -272,6 +272,26 @@ class RareFormsIT {
     }
 
     @Test
+    void andDoSoUnderOtherSpellingsOfTheCastButNoOtherExpression() throws SQLException {
+        change("""
+                CREATE TABLE spelled (id int PRIMARY KEY, a timestamp, b timestamp, c timestamp, d timestamp, e timestamp, f timestamp);
+                INSERT INTO spelled SELECT 1, t, t, t, t, t, t FROM CAST('2026-07-01' AS timestamp) t""");
+        change("""
+                SET TimeZone = 'Europe/Berlin';
+                ALTER TABLE spelled ALTER a TYPE timestamptz USING CAST(a AS timestamptz), ALTER b TYPE pg_catalog.timestamptz /* why */,
+                  ALTER e TYPE timestamptz -- later, by a day
+                    USING e + interval '1 day',
+                  ALTER f TYPE timestamptz USING CAST(f AS timestamptz) + interval '1 day',
+                  ALTER c TYPE timestamptz -- why
+                  , ALTER d TYPE timestamptz -- why""");
+        awaitReadable("spelled");
+
+        onBoth("SET TimeZone = 'UTC'");
+        assertThat(rows(live, "SELECT a, b, c, d, e, f FROM \"spelled$changes\" WHERE _op = 'insert'"))
+                .isEqualTo(rows(source, "SELECT a, b, c, d, NULL, NULL FROM spelled"));
+    }
+
+    @Test
     @KnownBug(value = "A USING may call anything, so it is not applied", failsWith = "the old entry's value")
     void oldEntriesOfTheFeedKeepAValueInAnUnrelatedType() throws SQLException {
         change("CREATE TABLE unrelated (id int PRIMARY KEY, n text); INSERT INTO unrelated VALUES (1, 'abc')");
@@ -298,6 +318,22 @@ class RareFormsIT {
                         live,
                         "SELECT concat_ws(' ', _op, id, v) FROM \"outbox$changes\" ORDER BY _position, _sequence"))
                 .containsExactly("insert 1 12.3400", "delete 1", "insert 2 1.0000");
+    }
+
+    @Test
+    @KnownBug(value = "No event trigger lists such a routine", failsWith = "the refusal", intermittent = true)
+    void aRoutineThatFiredNoEventTriggerCountsFromItsCommit() throws SQLException {
+        change("CREATE SCHEMA quiet; CREATE TABLE quiet.marks (id int PRIMARY KEY, a text, b varchar)");
+        onBoth("SET search_path = quiet");
+        update(source, """
+                SET event_triggers = off; CREATE FUNCTION strpos(text, varchar) RETURNS int RETURN 7; RESET event_triggers;
+                INSERT INTO marks VALUES (1, 'a', 'b')""");
+        awaitRow("SELECT id FROM quiet.marks");
+
+        assertThat((Throwable)
+                        catchThrowableOfType(SQLException.class, () -> rows(live, "SELECT strpos(a, b) FROM marks")))
+                .as("the refusal")
+                .hasFieldOrPropertyWithValue("SQLState", "0A000");
     }
 
     @Test

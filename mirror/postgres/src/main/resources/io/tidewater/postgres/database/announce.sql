@@ -129,10 +129,10 @@ END $$;
 -- such clause for that name must be a plain cast, which goes by the session's zone, or have the same AT TIME ZONE.
 CREATE OR REPLACE FUNCTION @mirror@.cast_zones (root oid, statement text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  stamp text := E'timestamp(?:tz)?(?:\\s*\\(\\d\\))?(?:\\s*with(?:out)?\\s+time\\s+zone)?';
-  ending text := E'\\s*\\)?\\s*(?:[,;]|"\\n|$)';
+  stamp text := E'(?:pg_catalog\\.)?timestamp(?:tz)?(?:\\s*\\(\\d\\))?(?:\\s*with(?:out)?\\s+time\\s+zone)?';
+  ending text := E'\\s*\\)?(?:\\s|/\\*[^*/]*\\*/|--[^\\n\\r]*(?:[\\n\\r]|$))*(?:[,;]|"\\n|$)';
 BEGIN
-  IF statement !~* E'type\\s+timestamp' THEN RETURN NULL; END IF;
+  IF statement !~* E'type\\s+(pg_catalog\\.)?timestamp' THEN RETURN NULL; END IF;
   RETURN (SELECT jsonb_object_agg(attname, coalesce(named_zone, current_setting('TimeZone')))
     FROM pg_attribute, concat('"?', regexp_replace(attname, E'[][\\\\^$.|?*+(){}]', E'\\\\\\&', 'g'), '"?') spelling,
       format(E'\\malter\\s+(?:column\\s+)?%s\\s+(?:set\\s+data\\s+)?type\\M', spelling) clause,
@@ -141,7 +141,7 @@ BEGIN
       CAST((regexp_match(statement, clause || at_zone || quote_literal('(utc|gmt|[a-z_]+/[a-z_/-]+)'), 'i'))[1] AS text) named_zone
     WHERE attrelid = root AND attnum > 0 AND atttypid IN ('timestamp'::regtype, 'timestamptz'::regtype)
       AND statement ~* clause AND statement !~* format('%s(?!%s%s)', clause, CASE WHEN named_zone IS NOT NULL THEN at_zone || quote_literal(named_zone)
-        ELSE format(E'\\s+%s(?:%s(?:\\s*::\\s*%1$s)?)?', stamp, of_itself) END, ending));
+        ELSE format(E'\\s+%s(?:%s(?:\\s*::\\s*%1$s)?|\\s+using\\s+cast\\s*\\(\\s*%3$s\\s+as\\s+%1$s\\s*\\))?', stamp, of_itself, spelling) END, ending));
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql AS $$
