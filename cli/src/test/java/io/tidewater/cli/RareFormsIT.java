@@ -446,9 +446,11 @@ class RareFormsIT {
                   (4, '294276-12-31', '294276-12-30', 'NaN', 'NaN');
                 CREATE VIEW held_late AS SELECT id, t FROM held WHERE t > '2025-01-01'""");
         assertSame("SELECT t, z FROM held WHERE id < 4 ORDER BY id", "SELECT t, z FROM held WHERE id = 1");
-        assertThatThrownBy(() -> rows(live, "SELECT t FROM held"))
-                .isInstanceOfSatisfying(
-                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22008"));
+        for (String column : List.of("t", "z")) {
+            assertThatThrownBy(() -> rows(live, "SELECT " + column + " FROM held"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("22008"));
+        }
 
         change("DELETE FROM held WHERE id = 4; ALTER TABLE held ALTER f TYPE float8, ALTER n TYPE bigint");
         awaitReadable("held");
@@ -459,6 +461,32 @@ class RareFormsIT {
                 "SELECT id FROM held WHERE t > '2025-01-01' AND z < '2000-01-01' AND n = 10 AND f > 9.5",
                 "SELECT z::date, count(*) FROM held GROUP BY 1 ORDER BY 1",
                 "TABLE held_late");
+    }
+
+    @Test
+    void theFeedOfAColumnThatWasHeldAsTextOutlastsWidenings() throws SQLException {
+        change("""
+                CREATE TABLE once (id int PRIMARY KEY, d timestamp, f numeric(10,2), s numeric(10,2), t timestamp, z timestamptz);
+                INSERT INTO once VALUES (1, '294276-01-01', 'NaN', 'NaN', '294276-01-01', '294276-01-01')""");
+        assertSame("SELECT id, f, s FROM once");
+        change("""
+                UPDATE once SET d = NULL, t = NULL, z = NULL;
+                ALTER TABLE once ALTER d TYPE date, ALTER f TYPE real, ALTER s TYPE text""");
+        awaitReadable("once");
+        change("""
+                INSERT INTO once VALUES (2, '2020-01-02', 1.5, '1.50', '2026-03-29 02:30:00.25', '2026-10-25 01:30+00'),
+                  (3, 'infinity', 'NaN', 'x', '-infinity', '0044-03-15 BC')""");
+        change("""
+                SET TimeZone = 'Europe/Berlin';
+                ALTER TABLE once ALTER d TYPE timestamp, ALTER f TYPE float8, ALTER s TYPE varchar(40),
+                  ALTER t TYPE timestamptz, ALTER z TYPE timestamp""");
+        awaitReadable("once");
+
+        onBoth("SET TimeZone = 'UTC'");
+        String query = "SELECT concat_ws('|', id, d, f, s, t, z) FROM %s AND id > 1 ORDER BY id";
+        assertThat(rows(live, query.formatted("\"once$changes\" WHERE _op = 'insert'")))
+                .isEqualTo(rows(source, query.formatted("once WHERE true")));
+        assertSame("SELECT * FROM once ORDER BY id");
     }
 
     private static String withIcebergFeed(String table, String script) {

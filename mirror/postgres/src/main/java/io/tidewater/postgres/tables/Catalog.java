@@ -390,7 +390,7 @@ public final class Catalog {
         if (altered.isEmpty()) {
             LOG.info("Copying {} again: DDL changed its rows", now);
             drop(known);
-            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumns(), known);
+            create(now, notice.emptyLeaves().containsAll(now.leaves()), known.textColumnsIn(now), known);
             return;
         }
         redefine(known, altered.get());

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -218,6 +219,20 @@ public record MirroredTable(
 
     /** The table after DDL, or empty if it needs a new copy. Values that are spelled differently are the caller's concern. */
     Optional<MirroredTable> altered(SourceTable now, Notice.Described notice) {
+        return new MirroredTable(source, schema, startedEmpty, textColumnsIn(now), labels, lacking)
+                .withShape(now, notice);
+    }
+
+    /** Those that stay text after DDL. */
+    Set<Integer> textColumnsIn(SourceTable now) {
+        return textColumns.stream()
+                .filter(number -> source.column(number)
+                        .flatMap(before -> now.column(number).filter(before::losesUnfitValuesAs))
+                        .isEmpty())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Optional<MirroredTable> withShape(SourceTable now, Notice.Described notice) {
         Set<Long> filled = Set.copyOf(Sets.difference(
                 Set.copyOf(now.leaves()), Sets.union(Set.copyOf(source.leaves()), notice.emptyLeaves())));
         boolean sameRows = now.key().equals(source.key())
@@ -324,10 +339,9 @@ public record MirroredTable(
     /** For two types that are one to the mirror, such as timestamps of different precision. A cast may round. */
     private static boolean keepsDigits(SourceColumn from, SourceColumn to) {
         DataType before = from.dataType();
-        boolean isTimestamp = before.base() == PgType.TIMESTAMP || before.base() == PgType.TIMESTAMPTZ;
         return from.type() == to.type()
                 && (to.typmod() < 0
-                        || (isTimestamp && Widenings.keepsSeconds(before, to.dataType()))
+                        || (from.isTimestamp() && Widenings.keepsSeconds(before, to.dataType()))
                         || (from.typmod() >= 0
                                 && to.typmod() > from.typmod()
                                 && (before.base() != PgType.NUMERIC

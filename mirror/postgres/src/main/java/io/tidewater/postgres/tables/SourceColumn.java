@@ -39,6 +39,15 @@ public record SourceColumn(
         return new DataType(PgType.byOid((int) type).orElse(PgType.UNKNOWN), typmod);
     }
 
+    boolean isTimestamp() {
+        return dataType().base() == PgType.TIMESTAMP || dataType().base() == PgType.TIMESTAMPTZ;
+    }
+
+    /** Whether its type has values that the mirror's own cannot hold, and it takes a type that lacks those. */
+    boolean losesUnfitValuesAs(SourceColumn now) {
+        return isTimestamp() ? !now.isTimestamp() : dataType().base() == PgType.NUMERIC && now.type != type;
+    }
+
     public boolean isEnum() {
         return typeName.startsWith("enum ") || (typeName.startsWith("enum(") && !typeName.endsWith("[]"));
     }

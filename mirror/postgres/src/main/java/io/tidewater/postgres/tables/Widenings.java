@@ -8,10 +8,8 @@ import io.tidewater.table.schema.Conversion;
 import io.tidewater.table.schema.Conversion.Kind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of type after which every value of the old type has an equal one in the new. */
@@ -20,8 +18,6 @@ final class Widenings {
     private static final int ALL_FIELDS = 0x7fff << 16;
     private static final int ALL_DIGITS = 6;
     private static final Map<PgType, Integer> INTEGER_DIGITS = Map.of(PgType.INT2, 5, PgType.INT4, 10, PgType.INT8, 19);
-    private static final Set<ColumnType.Kind> TIMESTAMPS =
-            Set.of(ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ);
 
     private Widenings() {}
 
@@ -48,8 +44,8 @@ final class Widenings {
         if (held.kind() == ColumnType.Kind.DATE && toHold.kind() == ColumnType.Kind.TIMESTAMP) {
             return of(Kind.MIDNIGHT, AS_IS);
         }
-        if (zone != null && EnumSet.of(held.kind(), toHold.kind()).equals(TIMESTAMPS)) {
-            Kind kind = toHold.kind() == ColumnType.Kind.TIMESTAMP ? Kind.WALL_CLOCK : Kind.INSTANT;
+        if (zone != null && before.isTimestamp() && now.isTimestamp() && from.base() != to.base()) {
+            Kind kind = to.base() == PgType.TIMESTAMP ? Kind.WALL_CLOCK : Kind.INSTANT;
             return findZone(zone).filter(_ -> keepsSeconds(from, to)).map(found -> new Conversion(kind, AS_IS, found));
         }
         boolean printsAlike = (before.type() == now.type() && !to.hasModifier())

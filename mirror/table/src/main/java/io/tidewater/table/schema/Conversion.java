@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
+import io.tidewater.pgwire.DataType;
+import io.tidewater.pgwire.Datum;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PgType;
+import io.tidewater.pgwire.codec.Codecs;
 import io.tidewater.pgwire.codec.DateTimes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +56,8 @@ public record Conversion(Kind kind, int size, ZoneId zone) {
                 long micros = LongMath.saturatedMultiply(((Value.OfLong) value).number(), TimeUnit.DAYS.toMicros(1));
                 yield new Value.OfLong(Math.max(micros, -Long.MAX_VALUE));
             }
-            case INSTANT, WALL_CLOCK -> new Value.OfLong(shifted(((Value.OfLong) value).number()));
+            case INSTANT, WALL_CLOCK ->
+                value instanceof Value.OfLong(long micros) ? new Value.OfLong(shifted(micros)) : shiftedText(value);
         };
     }
 
@@ -75,6 +81,20 @@ public record Conversion(Kind kind, int size, ZoneId zone) {
         } catch (PgException _) {
             return Long.signum(micros) * DateTimes.TIMESTAMP_INFINITY;
         }
+    }
+
+    /** A timestamp beyond the range stays as it is, so that a query which reads it still fails. */
+    private Value shiftedText(Value value) {
+        DataType local = DataType.of(PgType.TIMESTAMP);
+        DataType instant = DataType.of(PgType.TIMESTAMPTZ);
+        var time = new Datum();
+        try {
+            Codecs.parse(text(value), kind == Kind.INSTANT ? local : instant, ZoneOffset.UTC, time);
+        } catch (PgException _) {
+            return value;
+        }
+        time.setLong(shifted(time.asLong()));
+        return bytes(Codecs.format(kind == Kind.INSTANT ? instant : local, time, ZoneOffset.UTC));
     }
 
     private Value number(Value value, ColumnType from, ColumnType to) {
