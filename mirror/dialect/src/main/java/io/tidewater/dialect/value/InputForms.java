@@ -14,8 +14,8 @@ public final class InputForms {
     private static final Pattern SHORT_NETWORK = Pattern.compile("(?:[\\d.]+|0[xX]\\p{XDigit}+)(?:/\\d+)?");
     private static final Pattern PART_OF_A_TIME =
             Pattern.compile("(?i)\\d|now|today|tomorrow|yesterday|allballs|epoch|infinity");
-    private static final Pattern PLAIN_TIME =
-            Pattern.compile("(?:\\d{4,}-\\d+-\\d+[ T]?)?(?:\\d+:[\\d:.]+)?|\\d+ [a-z]+|\\d{6}-\\d\\d-\\d\\d \\d\\d:\\d\\d:[\\d.]+\\+00");
+    private static final Pattern PLAIN_TIME = Pattern.compile(
+            "(?:\\d{4,}-\\d+-\\d+[ T]?)?(?:\\d+:[\\d:.]+)?|\\d+ [a-z]+|\\d{6}-\\d\\d-\\d\\d \\d\\d:\\d\\d:[\\d.]+\\+00");
     /** Only some dates may stand before a time, and only some zones after it. */
     private static final Pattern TIME = Pattern.compile("\\s*(\\d{4}-\\d+-\\d+ +)?\\d+:");
 
