@@ -477,6 +477,46 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
+    void aTableWithAVirtualColumnLeavesTheMirrorWhileItsIdentityIsFull() throws SQLException {
+        assumeTrue(version >= 18);
+        String key = "ALTER TABLE # ADD PRIMARY KEY (id);";
+        String column = "ALTER TABLE # ADD g int GENERATED ALWAYS AS (id * 2) VIRTUAL;";
+        String full = "ALTER TABLE # REPLICA IDENTITY FULL;";
+        Map<String, String> orders = Map.of(
+                "full_last", key + column + full, "column_last", key + full + column, "key_last", column + full + key);
+        List<String> tables = List.of("full_last", "column_last", "key_last", "stale", "parted", "kept");
+        for (String table : tables) {
+            rig.sql(table.equals("parted") ? """
+                    CREATE TABLE parted (id int, v int) PARTITION BY LIST (id);
+                    CREATE TABLE part PARTITION OF parted DEFAULT""" : "CREATE TABLE %s (id int, v int)".formatted(table));
+            rig.sql("INSERT INTO %s VALUES (1, 1)".formatted(table));
+        }
+        rig.sql((key + column).replace("#", "stale"), (key + column).replace("#", "parted"));
+        rig.start();
+        String update = "UPDATE # SET v = v + 1";
+        orders.forEach((table, order) -> rig.sql((order + update).replace("#", table)));
+        rig.sql(full.replace("#", "part") + update.replace("#", "parted"));
+        try (Connection old = rig.connect()) {
+            old.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            rig.sql("GRANT SELECT ON stale TO PUBLIC");
+            old.createStatement().execute((full + update + "; COMMIT").replace("#", "stale"));
+        }
+        // This one's FULL is the mirror's, which it no longer needs.
+        rig.sql("ALTER TABLE kept ADD PRIMARY KEY (id), ADD g int GENERATED ALWAYS AS (id * 2) VIRTUAL");
+        for (String table : tables.subList(0, 5)) {
+            rig.awaitProblem("public.%s is in need of a replica identity other than FULL".formatted(table));
+        }
+        tables.forEach(table -> rig.sql(update.replace("#", table)));
+        assertThat(rig.contents()).containsOnlyKeys("kept");
+        for (String table : List.of("full_last", "column_last", "key_last", "stale", "part")) {
+            rig.sql("ALTER TABLE %s REPLICA IDENTITY DEFAULT".formatted(table));
+        }
+        tables.forEach(table -> rig.sql("UPDATE %s SET id = 2".formatted(table)));
+        tables.forEach(table -> rig.sql("ALTER TABLE %s DROP g".formatted(table)));
+        rig.assertMirrored();
+    }
+
+    @Test
     void aTableThatLeavesTheRolesReachIsLetGoOrNamed() throws IOException {
         Roles.install(rig, false);
         Roles.as(

@@ -147,4 +147,13 @@ class HarmlessTest extends OnEachVersion {
         assertThatThrownBy(() -> Readiness.check(rig.config()))
                 .hasMessageContainingAll("public.t is in need of REPLICA IDENTITY FULL", "publication search");
     }
+
+    @Test
+    void theCheckRefusesAVirtualColumnUnderAFullIdentity() {
+        assumeTrue(version >= 18);
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, v int GENERATED ALWAYS AS (id) VIRTUAL)");
+        rig.sql("ALTER TABLE t REPLICA IDENTITY FULL");
+        assertThatThrownBy(() -> Readiness.check(rig.config()))
+                .hasMessageContaining("public.t is in need of a replica identity other than FULL");
+    }
 }

@@ -188,7 +188,7 @@ public final class Installation {
                         SELECT root::bigint, format('%s is %s.', root::regclass, obstacle) FROM (
                           SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
                           WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
-                            OR (NOT relispartition AND @mirror@.identity_clash(oid) IS NOT NULL) END
+                            OR (NOT relispartition AND (@mirror@.identity_clash(oid) IS NOT NULL OR @mirror@.has_virtual_column(oid))) END
                         ) tables(root), @mirror@.obstacle(root) obstacle WHERE obstacle ~ '^(out of reach|in need)'
                         """, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));

@@ -55,6 +55,12 @@ BEGIN
   END IF;
 END $$;
 
+-- Whether a table or one of its partitions would have REPLICA IDENTITY FULL without the mirror.
+CREATE OR REPLACE FUNCTION @mirror@.chose_full_identity (root oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN EXISTS (SELECT FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
+  AND CASE WHEN relreplident = 'f' THEN (@mirror@.own_identity(c, @mirror@.note(c.oid))).own = 'f' END);
+END $$;
+
 -- Whether a published table's updates fail, or do not say which row they changed.
 CREATE OR REPLACE FUNCTION @mirror@.lacks_identity (leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE oid = leaf AND CASE WHEN relkind = 'r' AND relreplident <> 'f' AND @mirror@.is_published(leaf)

@@ -110,6 +110,9 @@ BEGIN
     RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);
   ELSIF @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}' THEN
     RETURN 'without a primary key and with a virtual generated column';
+  ELSIF @mirror@.has_virtual_column(root) AND @mirror@.chose_full_identity(root) THEN
+    RETURN 'in need of a replica identity other than FULL, under which its virtual generated column would make its updates fail. '
+      || 'Set REPLICA IDENTITY DEFAULT on it and any partitions, or exclude it';
   ELSIF EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = '@mirror@' AND rolsuper) THEN
     RETURN NULL;
   END IF;
