@@ -292,6 +292,16 @@ class RareFormsIT {
     }
 
     @Test
+    void aZoneWhoseEarlyHistoryIsUnknownInventsNoOldEntry() throws SQLException {
+        change("CREATE TABLE births (id int PRIMARY KEY, born timestamp); INSERT INTO births VALUES (1, '1935-07-01')");
+        change("SET TimeZone = 'Europe/Amsterdam'; ALTER TABLE births ALTER born TYPE timestamptz");
+        awaitReadable("births");
+
+        assertThat(rows(live, "SELECT count(*), count(born) FROM \"births$changes\" WHERE _op = 'insert'"))
+                .containsExactly("1|0");
+    }
+
+    @Test
     @KnownBug(value = "A USING may call anything, so it is not applied", failsWith = "the old entry's value")
     void oldEntriesOfTheFeedKeepAValueInAnUnrelatedType() throws SQLException {
         change("CREATE TABLE unrelated (id int PRIMARY KEY, n text); INSERT INTO unrelated VALUES (1, 'abc')");

@@ -12,7 +12,7 @@ import java.util.Set;
  * The time zone database merges zones that have agreed since 1970. The JDK follows it, while a PostgreSQL may be built
  * on their separate histories, so their early offsets are not known.
  */
-final class ZoneHistory {
+public final class ZoneHistory {
     private static final Set<String> MERGED =
             Set.copyOf(Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList("""
             Africa/Accra Africa/Addis_Ababa Africa/Asmara Africa/Asmera Africa/Bamako Africa/Bangui Africa/Banjul
@@ -40,6 +40,11 @@ final class ZoneHistory {
     private static final long START_OF_1997 = LocalDate.of(1997, 1, 1).toEpochDay() * 86_400;
 
     private ZoneHistory() {}
+
+    /** Whether its offset is known at every time. */
+    public static boolean isKnown(ZoneId zone) {
+        return !MERGED.contains(zone.getId()) && !MERGED_LATE.contains(zone.getId());
+    }
 
     /** The zone's rules, if they can be trusted so many seconds after 1970 began. */
     static ZoneRules rulesAt(long seconds, ZoneId zone) {

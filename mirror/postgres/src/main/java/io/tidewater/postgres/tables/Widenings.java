@@ -3,6 +3,7 @@ package io.tidewater.postgres.tables;
 import io.tidewater.pgwire.DataType;
 import io.tidewater.pgwire.PgType;
 import io.tidewater.pgwire.codec.TimeZones;
+import io.tidewater.pgwire.codec.ZoneHistory;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Conversion;
 import io.tidewater.table.schema.Conversion.Kind;
@@ -57,9 +58,10 @@ final class Widenings {
                 : Optional.empty();
     }
 
+    /** A conversion cannot refuse a value, so the zone's whole history must be known. */
     private static Optional<ZoneId> findZone(String name) {
         try {
-            return Optional.of(TimeZones.ofSetting(name));
+            return Optional.of(TimeZones.ofSetting(name)).filter(ZoneHistory::isKnown);
         } catch (IllegalArgumentException _) {
             return Optional.empty();
         }
