@@ -13,3 +13,5 @@ and decides which merges run alone. One row group of 1,500 columns is a burden b
 The first case now passes on a cluster, also with 1,500 columns.
 
 **Cost.** Such files merge fewer at a time, as wide ones always did. An Iceberg client can get `FileIsTooLarge` for a file that must be rewritten and lacks hundreds of columns.
+
+**A new tester (a model) tried the fix.** The first cases pass. So do, at 512 MB, 1,000 and 1,500 columns with unlike defaults (nothing to share) and 150 text defaults of 200 bytes. Two runs with PostgreSQL (3,582 and 103,985 rows; about 160 added columns of 20 types, like and unlike defaults, -0, NaN, widenings; apply killed and paused) found no difference in live, applied, the feed, PyIceberg or verify. `FileIsTooLarge` was not provoked. The existing test in CrowdsTest only gained an argument, and is as strict.

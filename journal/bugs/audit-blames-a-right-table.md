@@ -16,3 +16,5 @@ Before a repair, the audit now checks that the slot has not passed the commit in
 **Cost.** The notice `dropped` has the new field `writer`.
 
 Also seen: during a new copy of everything, the leading node went on listing its earlier "Capture has stopped" for over 30 s.
+
+**A new tester (a model) tried the code at `8cc60f23`.** The random runs above made partitioned tables while another transaction held the publication, with no wrong state. A table that was published late, then taken out and put back unseen, was still copied again. Needless copies were not counted.

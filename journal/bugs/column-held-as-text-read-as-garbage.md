@@ -11,3 +11,5 @@
 **Test.** `RareFormsIT.aColumnThatIsHeldAsTextKeepsItsType`, which failed without the fix.
 
 **Cost.** Conditions on such a column skip no files. A query that reads the timestamp which is out of range gets `22008`.
+
+**A new tester (a model) tried the code at `94f2e61d`.** The first case passes, and about 900 comparisons over 22 chains of type changes, held keys, joins and two time zones gave no wrong value in a table. Some later widenings of such a column blank its feed, and an out-of-range `timestamptz` gives `0A000`, not `22008`.

@@ -14,3 +14,5 @@
 Within `coalesce`, a division or `round` it takes as long as before.
 
 **Not covered.** Two subqueries that the user wrote are two sums, and may differ, as in PostgreSQL's parallel plans.
+
+**A new tester (a model) tried the code at `94f2e61d`.** About 2,900 generated correlated limits over shared, materialized and lateral unions agreed on 15 and 18. With a set or `row_number() OVER ()` between union and limit, 89 of 878 differed. 66 float aggregates in `nullif` and `greatest` agreed, on 60 rows only, so races between threads were not tried. Tests are stricter: the known bug's query is now an ordinary case; `JudgeTest` was only reformatted.

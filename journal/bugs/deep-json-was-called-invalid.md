@@ -11,3 +11,5 @@
 **Test.** `DifferentialTest.jsonThatIsTooDeepIsNotCalledInvalid`.
 
 **Cost.** None. A deeper value of PostgreSQL's is still mirrored and read as text.
+
+**A new tester (a model) tried the code at `94f2e61d`.** Ten operations at 1,000, 1,001 and 3,000 levels gave the source's answer or `54001`, and bad syntax still `22P02`. It changes no test.

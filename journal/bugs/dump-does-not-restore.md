@@ -33,3 +33,5 @@ Two faults remained, and `GrantsIT` now has both:
 
 **Open.** A view of one partition is still left out (`GrantsIT.aDumpHasAViewOfOnePartition`). One way was weighed, and no code written for it: to print the parent, filtered by the partition's bounds, in the partition's place.
 That restores another view than the source's, and the bounds of a hash partition name its parent's OID, which a restore changes.
+
+**A new tester (a model) tried the code at `94f2e61d`.** Views with libc, ICU, nondeterministic and built-in collations restore once capture has examined them, but ICU `rules` are silently lost. Twelve `reg*` columns agreed under `quote_all_identifiers`, except that 18 prints `json` unquoted and the mirror `"json"`. Tests only gained cases, but `GrantsIT` checks only that the new view restores, not its rows.

@@ -14,3 +14,7 @@
 
 **Tried to break it.** A tester (a model) found that a key's own name still ended the dump, such as `顧客_pkey` in `EUC_JP`: `pg_dump` orders indexes and constraints by name. It does not depend on that order,
 so in its session `ORDER BY` takes a `name` by its UTF-8. Other sessions still get `0A000`. `encoding-win1252.sql` tests it.
+
+**A new tester (a model) tried the code at `8cc60f23`.** 53 lookups each in WIN1252 and EUC_JP differed only by refusals and slight catalog details. In EUC_JP, dumps work with such names on enums, domains, views and schemas, but fail on a primary or foreign key's.
+
+**A new tester (a model) tried the code at `94f2e61d`.** All nine cases with keys pass in EUC_JP; beyond that it was only read. Its case only gained a line.

@@ -10,4 +10,4 @@
 
 **Test.** `DescriptionGateTest.aTransactionFixedBeforeTheDescriptionIsRefusedAtOnce`. The fix has no cost.
 
-**Tried to break it.** It was only read.
+**A new tester (a model) tried the code at `8cc60f23`.** With a new query node over 0.2.0's capture, a transaction that had probed got `55000` at once with the hint, and a new one worked after capture's upgrade. One begun with plain `BEGIN` is refused in the same way.

@@ -13,3 +13,5 @@
 **Cost.** Such a column gets `0A000` before version 18, also where all writers have the default settings.
 
 **A tester (a model) who read this fix** found that the text of an `ltree` was refused too. The mirror cannot see into an extension's type, and `cube` does print floats, so `ConventionRules` lists those that are safe. The types of `ltree` are now among them (the table `paths`).
+
+**A new tester (a model) tried the code at `94f2e61d`.** The first case passes; 47 stored expressions under a writer's odd settings on 15 and 18, and 29 virtual ones on 18, were right or refused. A stored `ltree::text` is now refused needlessly, and `max(oidvector)` differs from the source's. Existing cases only gained lines.

@@ -14,3 +14,7 @@
 **Cost.** A long-running engine needs that option. Without it, `REFRESH TABLE` changes nothing, and `VersionExpired` comes after `tables.retention`.
 
 **Failed try.** Pinning only unknown clients. The headers do not tell Spark from another program on the Java library, and a PyIceberg script chooses its own order.
+
+**A new tester (a model) tried the code at `8cc60f23`.** Over HTTP, two unknown clients stayed at one position across commits, while those with PyIceberg's or the Java library's headers moved. No real third engine was tried.
+
+**A new tester (a model) tried the code at `94f2e61d`.** Under traffic, PyIceberg with no `warehouse`, `pinned` or an unknown one kept one position across reloads until `VersionExpired`, and `moving` moved. Spark was not run. The changed tests are as strict or stricter (six clients for three; the others now use the default where they passed `pinned`).

@@ -17,3 +17,5 @@ A later check under load found that the leader stayed if one follower heard no h
 The leader then still stayed if it could not reach one follower at all, since it wanted a majority of answers without its own. `itStepsDownBesideAFollowerThatItCannotAsk` shows that.
 On real nodes commits then resumed after 11 s, in one try. No tester has tried this last change.
 That change let one follower that awaited a snapshot keep such a leader in place among five voters, as a model found by reading it. `itStepsDownBesideAFollowerThatAwaitsASnapshotIfTheOthersAreAMajority` shows that.
+
+**A new tester (a model) tried the code at `8cc60f23`.** With three ways of losing the source leader's packets, another led and commits resumed in 11 to 12 s; with one follower dead and the other choked or paused, 2 to 3 s after the fault ended. None of 13,833 confirmed commits was lost or doubled. The same faults on the store lost none of 59,030, but the same member led after each, so its stepping down was not shown. Five voters and snapshots were not tried.

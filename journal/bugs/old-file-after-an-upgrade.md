@@ -17,3 +17,5 @@
 **What stays.** The file of the upgrade's own first start is taken for the present one.
 
 **Tried to break it.** After an upgrade from 0.3.0, a file that lifts an exclusion was refused. A restart, a further table and a lift by `--set` were accepted.
+
+**A new tester (a model) tried the code at `618278bc`.** After upgrades from 0.2.0 (15) and 0.3.0 (18), a file with a pattern of `source.tables` that had been removed under the old release was refused, from 0.3.0 also after a later `--set`. The present file and a widening by `--set` were accepted. The allow lists were only read. Its test only gained assertions.

@@ -11,3 +11,5 @@
 **Test.** `OverlappingDdlTest.aTableThatIsAlwaysLockedByItsNextReloadBecomesReadable` hands the lock from each reload straight to the next.
 
 **Cost.** Such a table takes a few reloads to become readable. While one with a generated column is locked, its check delays each step of other surveys by up to 200 ms.
+
+**A new tester (a model) tried the code at `8cc60f23`.** A table under one or two reloading jobs became readable in 4 s if its description was right. If that is stale, two jobs or several such tables keep it unreadable, and hold up an idle table too.

@@ -11,3 +11,5 @@
 **Test.** `CopyUnderFaultsTest.aRefillThatUnseenDdlRestartsLeavesNoProgressToResumeFrom`. Without the fix it fails only when that commit ends its batch, as it did in one of two runs.
 
 **Cost.** None.
+
+**A new tester (a model) tried the code at `8cc60f23`.** Five rounds of a rewrite, an unseen rewrite and a kill of capture, on 2M and 4M rows, ended right. No kill is known to have hit the commit in question, so this is little more than a reading.

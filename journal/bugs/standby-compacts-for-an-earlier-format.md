@@ -12,4 +12,4 @@
 
 **Cost.** Until it is upgraded, a committer whose standbys are upgraded does its compactions itself.
 
-**Tried to break it.** It was only read. Two loads that were meant to try it posted no job.
+**A new tester (a model) tried the code at `8cc60f23`.** An upgraded standby ran beside a committer of 0.2.0, and of 0.3.0, for over 40 s under updates of a table with `numeric(24,4)`; answers stayed right. Whether a job was offered in that time was not checked.

@@ -11,3 +11,5 @@
 **Test.** `StreamTest.steadySmallCommitsArePublishedWhileTheyGoOn`.
 
 **Cost.** None is known.
+
+**The finder tried the fix.** With 300 tables, at 200 and 1,000 commits a second on 15, `live` stayed under 1.5 s behind.

@@ -11,3 +11,5 @@
 **Tests.** `AgreedReadsTest.aShortReadAfterALongCutIsNotTooOldThoughItsFilesAreGone`, and the two after it for what stays `72000`.
 
 **Cost.** Those reads still fail, and must be run again. Making them wait for the version log would stop all reads in a long outage of the store.
+
+**A new tester (a model) tried the fix.** Seed 130108 (other arguments than the first time; retention 12 s, 20 faults, 48,655 answers compared) passed. 11 reads got the new 57P03 "had fallen behind", and the checker found no early 72000 (all 51 came from the read's own clock). Tests were only added.

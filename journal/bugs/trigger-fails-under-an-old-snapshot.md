@@ -13,3 +13,5 @@
 **Cost.** One subtransaction for each table that such DDL touches.
 
 **Failed tries.** [Mending only the subqueries that had shown](view-search-failed-old-snapshots.md).
+
+**A new tester (a model) tried the code at `8cc60f23`.** Two runs of 70 s of random DDL and writes, on 15 and on 18 with four kills of capture, had 390 commits under an old snapshot; 2,211 states that readers saw equalled the source's, and an excluded column stayed out of reads. Such DDL can still leave a table with no replica identity, so that the application's updates fail.

@@ -18,3 +18,5 @@ Once they do not fit, the fetches grow with the square of the segments. Each mis
 **Why it is open.** A scan would have to hold those keys itself, within the budget for statements, or make all its masks in one pass over them. Either is a new design for speed. The slow load of seed 1 was not tried.
 
 **Test.** `MirrorFollowerTest.aScanFetchesEachFileAFewTimesHoweverSmallTheCaches`, a known bug that always shows. `OverloadIT.scansLargerThanTheCachesEndInTime` checks the time-outs and the answers on a cluster. Its load is small enough for every build, and has not shown the bug yet.
+
+**A new tester (a model) tried the fix.** Only read. The method is word for word the one that 496189d9 removed, so it is as strict. A wrong sum fails it; a time-out does not, as it is an intermittent @KnownBug.

@@ -13,3 +13,5 @@
 **Cost.** A standby that takes over before the command has the lock must be stopped by hand.
 
 **Tried to break it.** Beside a second capture node it refused three times of three, and removed nothing. It did not say that it left the local node stopped. Now it names what it has stopped, and `PostgresIT` checks that. It cannot refuse first, since a node that stands by holds no lock until the local one has gone.
+
+**A new tester (a model) tried the code at `618278bc`.** `verify` across a lost slot exited 0 on 15 and 18, and on 18 with apply paused. It still exited 1 for a real difference. `uninstall` named the node that it stopped. A restore that takes the log back, and a refused `uninstall`, were only read. Its test only gained assertions.

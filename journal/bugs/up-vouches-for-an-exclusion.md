@@ -11,3 +11,5 @@
 **Test.** The last step of `SessionDefaultsIT.eachUserStartsAsAtTheSource`.
 
 **Cost.** An `up` that cannot connect also fails after a change that only lets more in.
+
+**A new tester (a model) tried the fix.** The first case now exits 1. So does `up` without the password for a new excluded table, a narrower `source.tables` and a mistyped pattern, and it exits 0 for an unchanged file. After each `up` that exited 0, no excluded value was served. A database with no free connection was not tried again. SessionDefaultsIT only gained a step.

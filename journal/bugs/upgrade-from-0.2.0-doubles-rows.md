@@ -10,4 +10,4 @@
 
 **Test.** `UpgradeTest.noNewBookmarkNamesACatalogOfTheSecondRelease`. The fix has no cost.
 
-**Tried to break it.** It was only read. The reader noted that the test checks the cause, and no longer that nothing is copied.
+**A new tester (a model) tried the code at `8cc60f23`.** An upgrade from 0.2.0 under 32,000 commits, with a delete in a table without a key and three kills of capture, doubled no row. Nor did one from 0.3.0.

@@ -11,3 +11,5 @@
 **Test.** `PostgresIT.mirrorsPgbenchIntoMinio` failed before. It loses the slot, and does not take the log back.
 
 **Cost.** None.
+
+**A new tester (a model) tried the code at `618278bc`.** `verify` across a lost slot exited 0 on 15 and 18, and on 18 with apply paused. It still exited 1 for a real difference. `uninstall` named the node that it stopped. A restore that takes the log back, and a refused `uninstall`, were only read. Its test only gained assertions.

@@ -9,3 +9,5 @@
 **Fix.** `ComputedColumns` fails the row if the outermost cast of a virtual column loses more than spaces. That covers `char`, `varchar` and their arrays.
 
 **Test.** The table `codes` in `virtual-columns.sql`, which failed without the fix. Such a column's expression is now computed up to three times.
+
+**A new tester (a model) tried the code at `94f2e61d`.** The first case passes; 47 stored expressions under a writer's odd settings on 15 and 18, and 29 virtual ones on 18, were right or refused. A stored `ltree::text` is now refused needlessly, and `max(oidvector)` differs from the source's. Existing cases only gained lines.

@@ -27,3 +27,5 @@ Any other `USING` is never applied to older entries, since it may call anything.
 **Tried to break it.** Twelve widenings in one statement kept their older values, also under filters. Iceberg and deletes were not tried.
 
 **Other spellings.** A model that read the fix for time zones found that `USING CAST(c AS timestamptz)`, `pg_catalog.timestamptz` and a comment after the clause still gave null. `cast_zones` now knows them, and `RareFormsIT.andDoSoUnderOtherSpellingsOfTheCastButNoOtherExpression` checks that. A comment within the clause still gives null.
+
+**A new tester (a model) tried the code at `8cc60f23`.** 33 chains of types on 99 tables, with deletes, defaults, changes within the DDL's transaction and a kill of capture and apply, matched PostgreSQL by SQL, bar two odd scales, and PyIceberg matched SQL (bar infinite and BC dates, which Python cannot hold). Feeds of 600,000 entries stayed right through both with `tables.purge_within=30s` and a later exclusion; the bucket was not searched for purged values. Widening a table that has no rows drops its whole feed.

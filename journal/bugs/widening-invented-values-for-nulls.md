@@ -11,3 +11,5 @@
 **Test.** `RareFormsIT.anOldNullOfTheFeedStaysOneInAWiderType`, which failed without the fix.
 
 **Cost.** Entries that were merged meanwhile keep the invented value until they expire.
+
+**A new tester (a model) tried the code at `94f2e61d`.** The first case passes. Nulls in five types stayed null in SQL and PyIceberg after a widening, after 40 more small commits (to provoke merges), and after a second widening.

@@ -11,3 +11,5 @@
 **Test.** `RecoveryTest.aLeaderThatIsAskedForAPurgedEntryDoesNotTakeItsLogForDamaged` builds a request from that state, under Ratis's lock. Without the fix it gets the same message.
 
 **Cost.** None.
+
+**A new tester (a model) tried the fix.** 7 wipes of store nodes under checked load (2 killed again while catching up): no "Log entry not found", no replica restarted, no wrong answer. The race was seen only once before, so this does not show that it was reached. No source node was wiped. Tests were only added.

@@ -603,6 +603,12 @@ class RareFormsIT {
     }
 
     @Test
+    @KnownBug(value = "An array has no lower bound of its own", failsWith = "::oid[] =")
+    void anOidvectorAsAnArrayStartsAtZero() throws SQLException {
+        assertSame("SELECT '10'::oidvector::oid[] = '{10}'");
+    }
+
+    @Test
     void aShorterOidvectorComesFirst() throws SQLException {
         assertSame(
                 "SELECT '10'::oidvector < '9 1'::oidvector, '10'::int2vector < '9 1'::int2vector",
