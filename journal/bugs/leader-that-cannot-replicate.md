@@ -19,3 +19,5 @@ On real nodes commits then resumed after 11 s, in one try. No tester has tried t
 That change let one follower that awaited a snapshot keep such a leader in place among five voters, as a model found by reading it. `itStepsDownBesideAFollowerThatAwaitsASnapshotIfTheOthersAreAMajority` shows that.
 
 **A new tester (a model) tried the code at `8cc60f23`.** With three ways of losing the source leader's packets, another led and commits resumed in 11 to 12 s; with one follower dead and the other choked or paused, 2 to 3 s after the fault ended. None of 13,833 confirmed commits was lost or doubled. The same faults on the store lost none of 59,030, but the same member led after each, so its stepping down was not shown. Five voters and snapshots were not tried.
+
+**A new tester (a model) tried `8d98e9e4`.** Only read; saw no fault. No existing test changed.

@@ -14,3 +14,5 @@
 
 **Left.** Reloads that always keep the queue over 5 s long still win (`aDescriptionOutwaitsALongReload`): a longer wait would hold up the other tables again.
 Until the description comes, a new column gets `42703` (`ShapeLimitsTest.aColumnThatATableUnderCopyMayHaveGainedGetsThatErrorToo`), since names are resolved before a read learns that its table is being copied. No fix of that was tried.
+
+**A new tester (a model) tried `8ce082bf`.** On 15 the first case passes (7 of 7, at most 16 s; 42703 as known). Capture restarted beside two jobs that lock a table and partitions for 3 s: no deadlock, other writes took at most 0.2 s. No existing test changed.

@@ -20,3 +20,5 @@ That list is kept apart, under its writer, since an older look or an overlapping
 `intarray` is trusted to answer as the built-in operators do, though it rejects a null element. A cast that the source declares implicit is not followed in choosing among overloads.
 
 **Tried to break it.** `IS DISTINCT FROM NULL`, `trim` and `substring … FROM` were refused beside a routine that PostgreSQL never chooses for them. They are answered again, and the test has them.
+
+**A new tester (a model) tried `0cdc3681`.** On 15 and 18, a new overload gave 0A000 from its commit, also with two-phase commit, savepoints, REPEATABLE READ and the replica role. All 45 or 46 extensions, odd routines of an ordinary role, a dump's restore, and (15 only) 300 replacements while capture was down all worked. Those wrote 17 MB of log beside 267 listed routines. On 18 an ordinary role gets 42501 from the six new functions tried. Beside it, from 1a2c713f: 300 `ALTER COLUMN TYPE` in one transaction take 70 s.

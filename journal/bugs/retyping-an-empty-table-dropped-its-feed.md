@@ -9,3 +9,5 @@
 **Fix.** The column takes its next id as in any table, and awaits no refill.
 
 **Test.** `RareFormsIT.theFeedOfAnEmptyTableOutlastsAChangeOfType`, which failed without the fix.
+
+**A new tester (a model) tried `0cdc3681`.** Both first cases pass on 15. On 18, 11 ways to empty and retype (one transaction, TRUNCATE, during a refill, rolled back, NOT NULL) were right in live and applied, and PyIceberg's counts agreed. A table without a key, or a retyped key column, is still copied again and loses its feed.

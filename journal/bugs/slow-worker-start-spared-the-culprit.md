@@ -9,3 +9,5 @@
 **Test.** `WorkerTest.aWorkersSlowStartDoesNotUseUpAProbation` pauses a starting worker for 8 s. It failed without the fix.
 
 **Cost.** Each probation ends later by a worker's start. Queries that await one are no longer taken in order.
+
+**A new tester (a model) tried `001c7bb7`.** One run on 18: two workers killed and the third paused for 7 s under three queries. Two answered rightly, and the third got its statement timeout on time. No query that itself ends workers was tried. No existing test changed.

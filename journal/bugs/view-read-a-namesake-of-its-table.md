@@ -16,3 +16,5 @@ On a cluster, two swaps and a reused name, each unread at a crash and followed b
 **Cost.** A view of the name's rightful holder waits too.
 
 **Failed tries.** Twenty crashes with unread swaps did not show it: both tables are described within moments of each other, unless a lock delays one.
+
+**A new tester (a model) tried `b0028fa0`.** Reran the first case on 18: 7,935 reads, none of the wrong relation. Nothing new tried. The existing test only had a helper extracted, and is as strict.

@@ -29,3 +29,5 @@ Any other `USING` is never applied to older entries, since it may call anything.
 **Other spellings.** A model that read the fix for time zones found that `USING CAST(c AS timestamptz)`, `pg_catalog.timestamptz` and a comment after the clause still gave null. `cast_zones` now knows them, and `RareFormsIT.andDoSoUnderOtherSpellingsOfTheCastButNoOtherExpression` checks that. A comment within the clause still gives null.
 
 **A new tester (a model) tried the code at `8cc60f23`.** 33 chains of types on 99 tables, with deletes, defaults, changes within the DDL's transaction and a kill of capture and apply, matched PostgreSQL by SQL, bar two odd scales, and PyIceberg matched SQL (bar infinite and BC dates, which Python cannot hold). Feeds of 600,000 entries stayed right through both with `tables.purge_within=30s` and a later exclusion; the bucket was not searched for purged values. Widening a table that has no rows drops its whole feed.
+
+**A new tester (a model) tried `0cdc3681`.** On 18, 17 session zones in both directions and 10 forms of USING, with 15 values each; partitioned, excluded, unlogged, temporary and oddly named tables; DO and SERIALIZABLE. No DDL failed and the tables were right. It [broke](early-times-became-infinity.md), also on 15: in Amsterdam, Stockholm, Oslo, CET and EST5EDT older entries before 1970 read `-infinity`. `USING CAST(c AS timestamptz)` and a POSIX zone with summer rules give null. The `@KnownBug` test became a stricter one; the widening test's `-infinity` row now ends in `timestamp(6)`, and is as strict.

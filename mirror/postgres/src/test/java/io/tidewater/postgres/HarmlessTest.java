@@ -10,6 +10,7 @@ import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -20,6 +21,26 @@ import org.junit.jupiter.api.io.TempDir;
 /** Whatever worked on a database before it was mirrored works afterwards. Where sessions take turns, any wait fails. */
 class HarmlessTest extends OnEachVersion {
     private static final String NO_WAITS = "SET lock_timeout = '5s'; ";
+
+    /** Each reading takes time in proportion to the locks that the migration holds. */
+    @Test
+    void aLongMigrationDoesNotReadItsLocksForEachRelation() throws SQLException {
+        rig.sql(
+                "DO $$ BEGIN FOR i IN 1..50 LOOP EXECUTE format('CREATE TABLE m%s (id int PRIMARY KEY, a int)', i); END LOOP; END $$");
+        rig.start();
+        try (Connection migration = rig.connect();
+                Statement statement = migration.createStatement()) {
+            statement.execute("SET track_functions = 'all'; BEGIN");
+            for (int i = 1; i <= 10; i++) {
+                statement.execute("ALTER TABLE m%d ALTER a TYPE bigint".formatted(i));
+            }
+            try (ResultSet readings = statement.executeQuery(
+                    "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'own_transactions'")) {
+                assertThat(readings.next()).isTrue();
+                assertThat(readings.getLong(1)).isLessThan(300);
+            }
+        }
+    }
 
     @Test
     void anOrdinaryOwnerCanDumpAndRefresh() {

@@ -194,7 +194,7 @@ BEGIN
   ELSIF statement ~* 'rename|schema|attribute|SQL function' THEN
     catalogs := ARRAY(SELECT DISTINCT classid FROM pg_event_trigger_ddl_commands() WHERE objsubid = 0 AND schema_name IS DISTINCT FROM 'pg_temp');
     spellings := (SELECT json_object_agg(id, spelling) FROM pg_event_trigger_ddl_commands(), LATERAL (
-      SELECT oid, enumlabel::text FROM pg_enum WHERE classid = 'pg_type'::regclass AND enumtypid = objid AND xmin = ANY (@mirror@.own_transactions())
+      SELECT oid, enumlabel::text FROM pg_enum WHERE classid = 'pg_type'::regclass AND enumtypid = objid AND xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions())))
       UNION ALL SELECT oid, @mirror@.spellings(ARRAY[reltype]) ->> oid::text FROM pg_class
       WHERE classid = 'pg_class'::regclass AND oid = objid AND relkind = 'c') changed(id, spelling) WHERE spelling IS NOT NULL);
   END IF;
@@ -203,7 +203,7 @@ BEGIN
     WHEN command_tag = 'REINDEX' THEN statement ~* 'concurrently'
     WHEN classid = 'pg_type'::regclass THEN catalogs <> '{}' AND EXISTS (SELECT FROM pg_type WHERE oid = objid AND typtype = 'c')
     WHEN command_tag = 'ALTER TABLE' AND statement ~* 'index|type|expression|SQL function' THEN EXISTS (
-      SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = objid AND c.xmin = ANY (@mirror@.own_transactions())) END)
+      SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = objid AND c.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions())))) END)
   THEN
     catalogs := catalogs || 'pg_class'::regclass;
   END IF;

@@ -202,7 +202,7 @@ CREATE OR REPLACE FUNCTION @mirror@.respelt_views (catalog oid, object oid) RETU
 DECLARE
   spelt oid[] := '{pg_type,pg_collation,pg_operator}'::regclass[];
   own_type oid := CASE catalog WHEN 'pg_type'::regclass THEN object WHEN 'pg_class'::regclass THEN (SELECT min(reltype) FROM pg_class WHERE oid = object) END;
-  renamed boolean := own_type IS NULL OR EXISTS (SELECT FROM pg_type WHERE oid = own_type AND xmin = ANY (@mirror@.own_transactions()));
+  renamed boolean := own_type IS NULL OR EXISTS (SELECT FROM pg_type WHERE oid = own_type AND xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))));
 BEGIN
   IF catalog = 'pg_class'::regclass AND NOT renamed THEN RETURN; END IF;
   RETURN QUERY
