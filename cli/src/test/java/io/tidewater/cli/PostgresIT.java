@@ -191,6 +191,31 @@ class PostgresIT {
         TestCluster.update(live, "SET tidewater.min_position = " + position);
         assertThat(TestCluster.rows(live, "SELECT * FROM pgbench_tellers WHERE tid = 1"))
                 .containsExactly("1|1|4711");
+
+        cluster.run("up", "--set", "source.exclude_columns=pgbench_branches.filler")
+                .succeeded();
+        ProcessHandle beforeLift = local.process("capture-1").orElseThrow();
+        cluster.run("postgres install").succeeded();
+        assertThat(beforeLift.isAlive())
+                .as("the capture that has the lifted exclusion")
+                .isFalse();
+        ProcessHandle present = local.process("capture-1").orElseThrow();
+        cluster.run("up").succeeded();
+
+        assertInstallRefuses(cluster, "source.exclude_columns", "", "may be an old one");
+        assertInstallRefuses(cluster, "source.tables", "*,later,pgbench_acounts", "names 'pgbench_acounts'");
+        assertInstallRefuses(cluster, "source.exclude_columns", "pgbench_branches.filler,later.di", "names 'later.di'");
+        cluster.run("postgres install").succeeded();
+        assertThat(present.isAlive())
+                .as("the capture that has the present settings")
+                .isTrue();
+    }
+
+    private static void assertInstallRefuses(TestCluster cluster, String setting, String value, String reason) {
+        ClusterConfig right = cluster.local().config();
+        cluster.local().reconfigured(right.withSettings(Map.of(setting, value)));
+        assertThat(cluster.run("postgres install").err()).contains(reason);
+        cluster.local().reconfigured(right);
     }
 
     private static void assertCharsOrderByTheirBytes(TestCluster cluster, Connection source) throws SQLException {

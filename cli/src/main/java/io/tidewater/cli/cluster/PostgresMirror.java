@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** What the commands do beyond the usual when a cluster mirrors a real PostgreSQL. */
@@ -51,26 +52,46 @@ public final class PostgresMirror {
         show(config, Readiness.check(config));
     }
 
-    /** Checks the database of a mirror that exists, and sets it up again. Capture is restarted if its choice is older. */
+    /** Checks the database of a mirror that exists, and sets it up again. Capture is restarted if its choice differs. */
     public static void reinstall(LocalCluster cluster) {
         ClusterConfig config = cluster.config();
         show(config, Readiness.checkAgain(config));
-        // Once the database has these settings, `up` cannot tell that capture lacks them.
-        boolean restart = awaitsRestart(config);
-        install(config);
         try (Link link = Primaries.sole(config).connect()) {
-            if (Trace.overrule(link)) {
-                System.out.println(
-                        "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
-            }
-        }
-        if (restart) {
-            for (String name : stopCapture(cluster)) {
-                System.out.printf("Restarting %s with the file's choice of tables and columns.%n", name);
-                cluster.start(name, false);
+            requireIncludedTables(link, config);
+            List<String> stopped = stopCaptureOfAnotherChoice(link, cluster);
+            try {
+                Installation.install(link, config);
+                if (Trace.overrule(link)) {
+                    System.out.println(
+                            "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
+                }
+            } finally {
+                for (String name : stopped) {
+                    System.out.printf("Restarting %s with the file's choice of tables and columns.%n", name);
+                    cluster.start(name, false);
+                }
             }
         }
         System.out.println("Tables and columns that the mirror has withheld stay out, even if they are listed above.");
+    }
+
+    /**
+     * Left running, it would write its own choice back, and the file would then pass for an old one. Returns the names of
+     * the nodes that ran.
+     *
+     * @throws UserError before it stops any, if they would refuse to start with the file's exclusions
+     */
+    private static List<String> stopCaptureOfAnotherChoice(Link link, LocalCluster cluster) {
+        ClusterConfig config = cluster.config();
+        boolean differs = Exclusions.awaitRestart(link, config)
+                || !ChoiceHistory.inDatabase(link).present().equals(Exclusions.choice(config));
+        if (!differs || runningCapture(cluster).isEmpty()) {
+            return List.of();
+        }
+        if (Installation.exists(link)) {
+            requireMatches(config, earlier -> InstalledSettings.requireMatches(link, config, earlier));
+        }
+        return stopCapture(cluster);
     }
 
     private static void show(ClusterConfig config, List<String> plan) {
@@ -86,13 +107,17 @@ public final class PostgresMirror {
         }
     }
 
-    /** A restored database may lack what a pattern names, and then only the mirror tells that from a slip. */
     private static void requireIncludedTables(Link link, ClusterConfig config) {
+        requireMatches(config, earlier -> IncludedTables.requireMatches(link, config, earlier));
+    }
+
+    /** A restored database may lack what a pattern names, and then only the mirror tells that from a slip. */
+    private static void requireMatches(ClusterConfig config, Consumer<Attributes> checkGivenEarlierChoice) {
         try {
-            IncludedTables.requireMatches(link, config, Attributes.NONE);
+            checkGivenEarlierChoice.accept(Attributes.NONE);
         } catch (UserError refusal) {
             try (S3ObjectStore store = S3ObjectStore.open(config)) {
-                IncludedTables.requireMatches(link, config, PostgresCaptureNode.recordedChoice(config, store));
+                checkGivenEarlierChoice.accept(PostgresCaptureNode.recordedChoice(config, store));
             } catch (StoreException e) {
                 throw new UserError(
                         refusal.getMessage() + " The store, which knows whether it was set before, does not answer.",
@@ -117,12 +142,16 @@ public final class PostgresMirror {
 
     /** Returns the names of those that ran. */
     private static List<String> stopCapture(LocalCluster cluster) {
-        List<String> running = cluster.config().nodes(Role.CAPTURE).stream()
+        List<String> running = runningCapture(cluster);
+        running.forEach(cluster::stop);
+        return running;
+    }
+
+    private static List<String> runningCapture(LocalCluster cluster) {
+        return cluster.config().nodes(Role.CAPTURE).stream()
                 .map(node -> node.name())
                 .filter(name -> cluster.process(name).isPresent())
                 .toList();
-        running.forEach(cluster::stop);
-        return running;
     }
 
     /** Starts the cluster. A capture node that runs with another choice of tables and columns is restarted. */
