@@ -316,6 +316,8 @@ class HistoryTest {
         primary.backUp();
         primary.start();
         rig.reconnect();
+        rig.sql("CREATE TABLE copy_again AS SELECT 1 AS id, 2 AS note");
+        List<String> lostNamesake = rig.query(oids.formatted("copy_again"));
         for (int i = 0; i < 8; i++) {
             rig.sql(tables.formatted("lost_" + i + "_%s AS SELECT 1 AS a, 2 AS b"));
         }
@@ -337,6 +339,8 @@ class HistoryTest {
         primary.start();
         rig.reconnect();
 
+        rig.sql("CREATE TABLE copy_again AS TABLE users");
+        assertThat(rig.query(oids.formatted("copy_again"))).isEqualTo(lostNamesake);
         rig.sql(tables.formatted("copy_early_%s AS TABLE users"));
         rig.startCapture();
         Eventually.until("a copy is mirrored", () -> rig.contents().containsKey("copy_early_1"));
@@ -344,7 +348,7 @@ class HistoryTest {
 
         assertThat(rig.query(oids.formatted("copy_early"))).containsAnyElementsOf(lost);
         assertThat(rig.query(oids.formatted("copy_late"))).containsAnyElementsOf(lost);
-        assertThat(rig.contents()).containsKey("copy_late_12").allSatisfy((name, rows) -> {
+        assertThat(rig.contents()).containsKeys("copy_again", "copy_late_12").allSatisfy((name, rows) -> {
             if (name.startsWith("copy")) {
                 assertThat(rows).as(name).containsExactly("1");
             }

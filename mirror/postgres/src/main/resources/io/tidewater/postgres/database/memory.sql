@@ -17,6 +17,18 @@ BEGIN RETURN (SELECT coalesce(jsonb_agg(DISTINCT choice), '[]') FROM unnest(ARRA
   jsonb_array_elements(coalesce(record -> 'choices', '[]') || jsonb_build_array(record -> 'choice')) choices(choice) WHERE choice <> 'null');
 END $$;
 
+-- The columns of all tables that are named like one that a pattern excludes.
+CREATE OR REPLACE FUNCTION @mirror@.namesakes () RETURNS TABLE (pattern text, relation oid, number smallint, column_name name) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF @mirror@.settings() -> 'excluded_columns' = '{}' THEN RETURN; END IF;
+  RETURN QUERY WITH patterns AS MATERIALIZED (
+    SELECT key, value ->> 'name' AS own_name, @mirror@.aliases() -> key AS aliases FROM jsonb_each(@mirror@.settings() -> 'excluded_columns'))
+  SELECT key, c.oid, attnum, attname
+  FROM patterns JOIN pg_attribute ON attname ~ own_name OR aliases ? attname JOIN pg_class c ON c.oid = attrelid
+  WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND attrelid >= 16384 AND relnamespace <> '@mirror@'::regnamespace
+    AND NOT attisdropped AND attnum > 0;
+END $$;
+
 -- Brings the record up to date, and returns all of it. Unless it is thorough, it relies on the notes for columns.
 CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -47,6 +59,8 @@ BEGIN
   PERFORM @mirror@.keep('table_aliases', table_names);
   RETURN tables || jsonb_build_object('excluded_columns', of_columns, 'excluded_tables', of_tables,
     'aliases', column_names, 'table_aliases', table_names,
+    'namesakes', (SELECT coalesce(jsonb_object_agg(relation, names), '{}') FROM (
+      SELECT relation, jsonb_agg(DISTINCT column_name) FROM @mirror@.namesakes() GROUP BY relation) grouped(relation, names)),
     'choice', coalesce(@mirror@.settings() -> 'choice', '{}'), 'chosen_in', @mirror@.settings() -> 'chosen_in',
     'choices', @mirror@.choices_with('{}'));
 END $$;
@@ -61,15 +75,14 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.unwatched_copies (memory jsonb) RETURNS TABLE (id text, entry jsonb) LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN QUERY
   WITH forgotten AS MATERIALIZED (
-    SELECT key, value ->> 'name' AS own_name, @mirror@.aliases() -> key AS aliases
-    FROM jsonb_each(@mirror@.settings() -> 'excluded_columns') WHERE @mirror@.had_forgotten(key, memory))
-  SELECT c.oid::text, jsonb_build_object('relation', c.oid,
-    'hidden', jsonb_agg(jsonb_build_object('number', attnum, 'name', attname, 'patterns', ARRAY[key])))
-  FROM forgotten JOIN pg_attribute ON attname ~ own_name OR aliases ? attname JOIN pg_class c ON c.oid = attrelid
-  WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND c.oid >= 16384 AND relnamespace <> '@mirror@'::regnamespace
-    AND NOT attisdropped AND attnum > coalesce(CASE WHEN memory -> c.oid::text ->> 'name' = @mirror@.qualified_name(c.oid)
-      THEN (memory -> c.oid::text ->> 'last_column')::int END, 0)
-  GROUP BY c.oid;
+    SELECT key FROM jsonb_each(@mirror@.settings() -> 'excluded_columns') WHERE @mirror@.had_forgotten(key, memory))
+  SELECT relation::text, jsonb_build_object('relation', relation,
+    'hidden', jsonb_agg(jsonb_build_object('number', number, 'name', column_name, 'patterns', ARRAY[key])))
+  FROM forgotten JOIN @mirror@.namesakes() ON pattern = key
+  -- A new table can have both the oid and the name of a lost one, so the record must have the column's name too.
+  WHERE number > coalesce(CASE WHEN memory -> relation::text ->> 'name' = @mirror@.qualified_name(relation)
+    AND memory -> 'namesakes' -> relation::text ? column_name THEN (memory -> relation::text ->> 'last_column')::int END, 0)
+  GROUP BY relation;
 END $$;
 
 -- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
