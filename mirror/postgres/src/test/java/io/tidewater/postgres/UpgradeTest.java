@@ -23,6 +23,7 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -81,6 +82,31 @@ class UpgradeTest extends OnEachVersion {
         }
         assertThat(rig.query("SELECT relname, relreplident FROM pg_class WHERE relname IN ('t', 'bag')"))
                 .containsExactly("bag|i", "t|d");
+    }
+
+    @Test
+    @KnownBug(
+            value = "Giving a table its own replica identity back needs an exclusive lock",
+            failsWith = "Waiting for a lock on public.t")
+    void theUpgradeFromTheSecondReleaseDoesNotWaitForADumpOfTheApplicationsTables() throws IOException, SQLException {
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY, v text, pin int)",
+                "CREATE TABLE bag (n int NOT NULL UNIQUE); ALTER TABLE bag REPLICA IDENTITY USING INDEX bag_n_key",
+                "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)");
+        rig.set("source.exclude_columns", "t.pin");
+        rig.start();
+        rig.stopCapture();
+        replaceWith("0.2.0");
+        try (Connection dump = rig.connect();
+                var locking = dump.createStatement()) {
+            locking.execute("BEGIN; LOCK t IN ACCESS SHARE MODE");
+            rig.startCapture();
+            Eventually.until("capture serves beside the dump", () -> {
+                var report = rig.report();
+                assertThat(report.problems()).noneMatch(problem -> problem.contains("Waiting for a lock"));
+                return report.serving();
+            });
+        }
     }
 
     @Test
