@@ -13,3 +13,5 @@
 **Cost.** One more unlogged table in Tidewater's schema.
 
 **Failed tries.** The new table's trigger was first created after the event triggers' function, which took it for DDL in a restored copy and retired the publication. `UpgradeTest` caught that.
+
+**Still open from before 0.3.0.** A tester (a model) ran a real `pg_dump` beside the upgrade from 0.2.0. Capture waited for an exclusive lock on an application's table, and a query of another table got `55000` after 30 s. By reading: 0.2.0 gave every table with a TOAST table `REPLICA IDENTITY FULL`, and the upgrade gives the table its own back before it describes the source. The tests above lock only Tidewater's own tables. `UpgradeTest.theUpgradeFromTheSecondReleaseDoesNotWaitForADumpOfTheApplicationsTables` is marked `@KnownBug`. No fix was tried. One would put off giving back an identity while its table is locked. The tester also saw that a dump by a role that is no superuser fails with `permission denied for table settings`, until a later start drops the tables of 0.2.0.
