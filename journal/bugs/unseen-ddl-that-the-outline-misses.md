@@ -27,3 +27,6 @@ That costs a query for each commit with a new value, and the rows of such a tabl
 That costs a refill whenever a value first names an object that is under about a minute old, so a registry of new tables is unreadable for a moment after each entry. `aNewObjectHasNoNamesReadAgain` once forbade that, and `andOnlyTheFirstValueThatNamesItDoes` now bounds it. Values are also traced again after each look.
 
 **Open.** Values in composite types and arrays of domains, and those that a copy reads, are not checked (`andOneInACompositeValue`, a known bug). Refilling after each such write would keep a busy table unreadable.
+
+A role that is created, named in a row, and renamed or dropped between two looks is missed if another takes its name (`aNewRoleWhoseNameAnotherTakesIsFollowed`, a known bug, found by a tester (a model) who read that fix). The check needs the transaction that gave the name. `pg_roles` has no `xmin`, only a superuser may read `pg_authid`, and no event trigger fires for roles. The audit's samples can find the row later.
+No fix was built. Refilling after every new role should close the gap, but would make such columns unreadable for a moment after each `CREATE ROLE` on the server.

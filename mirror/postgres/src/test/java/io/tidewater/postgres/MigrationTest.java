@@ -301,6 +301,22 @@ class MigrationTest extends OnEachVersion {
     }
 
     @Test
+    void norDoesClusterAfterATruncate() {
+        assumeTrue(version >= 17, "Older versions lack the setting");
+        rig.set("source.audit_interval", "1h");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, c int, note text)");
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.sql("""
+                TRUNCATE t; INSERT INTO t VALUES (1, 1);
+                SET LOCAL event_triggers = off; ALTER TABLE t ALTER c TYPE int USING c * 100; SET LOCAL event_triggers = on;
+                CLUSTER t USING t_pkey; ALTER TABLE t ADD d int""");
+        rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    @Test
     @KnownBug(value = "VACUUM FULL removes the only trace of such a rewrite", failsWith = "1|100")
     void norDoesAVacuumAfterThatTransaction() {
         assumeTrue(version >= 17, "Older versions lack the setting");
@@ -313,6 +329,48 @@ class MigrationTest extends OnEachVersion {
                 "ALTER TABLE t ALTER c SET NOT NULL; SET LOCAL event_triggers = off; ALTER TABLE t ALTER c TYPE int USING c * 100",
                 "VACUUM FULL t");
         rig.startCapture();
+        rig.assertMirrored();
+    }
+
+    @Test
+    void manyDifferentNamesTakeFewScansOfTheCatalogAndAreStillChecked() {
+        String own = Database.of(rig.config()).name();
+        rig.set("source.audit_interval", "1h");
+        rig.sql(
+                "CREATE TABLE one (id serial PRIMARY KEY, r regclass); CREATE TABLE several (r regtype[]); CREATE SCHEMA s");
+        rig.sql("DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TYPE s.c%s AS ()', i); END LOOP; END $$");
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.unannounced("""
+                CREATE SEQUENCE #.scans; ALTER FUNCTION #.newly_named RENAME TO scan;
+                CREATE FUNCTION #.newly_named () RETURNS TABLE (catalog oid, id oid, writer xid) LANGUAGE sql
+                AS $$ SELECT nextval('#.scans'); SELECT * FROM #.scan() $$""".replace("#", own));
+        rig.sql("""
+                DO $$ BEGIN FOR i IN 1..100 LOOP
+                  INSERT INTO one (r) VALUES (('s.c' || i)::regclass); INSERT INTO several VALUES (ARRAY[('s.c' || i)::regtype, NULL]); COMMIT;
+                END LOOP; END $$""");
+        rig.unannounced("""
+                CREATE TYPE s.taken AS (); INSERT INTO one (r) VALUES ('s.taken'); INSERT INTO several VALUES ('{s.c1,s.taken}');
+                DROP TYPE s.taken; CREATE TYPE s.taken AS ()""");
+        rig.startCapture();
+        rig.assertMirrored();
+
+        assertThat(rig.query("SELECT nextval('%s.scans')".formatted(own)))
+                .singleElement()
+                .satisfies(scans -> assertThat(Long.parseLong(scans)).isBetween(2L, 99L));
+    }
+
+    @Test
+    @KnownBug(value = "Nothing tells when a role got its name", failsWith = "_former")
+    void aNewRoleWhoseNameAnotherTakesIsFollowed() {
+        String role = Database.of(rig.config()).name() + "_taken";
+        rig.set("source.audit_interval", "1h");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, who regrole)");
+        rig.start();
+        rig.settled();
+        rig.sql("CREATE ROLE #; INSERT INTO t VALUES (1, '#'); ALTER ROLE # RENAME TO #_former; CREATE ROLE #"
+                .replace("#", role));
         rig.assertMirrored();
     }
 

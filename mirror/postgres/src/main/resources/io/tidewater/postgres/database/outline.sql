@@ -69,6 +69,28 @@ BEGIN RETURN QUERY EXECUTE format($query$
 EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
 END $$;
 
+-- The values of a regclass or the like that name an object or a role now. None for an array or an aclitem.
+CREATE OR REPLACE FUNCTION @mirror@.all_names (type oid) RETURNS SETOF bytea LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_cast WHERE castsource = 'oid'::regtype AND casttarget = type) THEN
+    RETURN QUERY EXECUTE format($query$
+      SELECT convert_to(id::%1$s::text, 'UTF8') FROM (SELECT id FROM @mirror@.named_objects() UNION SELECT oid FROM pg_roles) o
+      WHERE id::%1$s::text <> id::text $query$, type::regtype);
+  END IF;
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+END $$;
+
+-- What is in these values, if they are arrays.
+CREATE OR REPLACE FUNCTION @mirror@.elements (type oid, written bytea[]) RETURNS TABLE (element bigint, value bytea) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  element := (SELECT typelem::bigint FROM pg_type WHERE oid = type);
+  IF element <> 0 THEN
+    RETURN QUERY SELECT element, convert_to(name, 'UTF8')
+      FROM unnest(written) bytes, unnest(convert_from(bytes, 'UTF8')::text[]) name WHERE name IS NOT NULL;
+  END IF;
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+END $$;
+
 -- Each view, with the transaction that wrote its query.
 CREATE OR REPLACE FUNCTION @mirror@.view_outlines () RETURNS TABLE (id bigint, stamp bigint, schema name, name name, columns text[]) LANGUAGE sql STABLE AS $$
   SELECT c.oid::bigint, r.xmin::text::bigint, nspname, relname,
