@@ -329,3 +329,15 @@ No wrong answers were planted, and the new checkers `edges` and `rest` have neve
 | Held | B2 to B7, D1 to D4, D13, D17 to D20, D23, D24, D28, D31, D34 to D37, D39, D46, D50, D84, D85, D90. B1 and D5 in all other runs. |
 | In part | B8: 120,000 rows. B9: 1.7M rows pending. B10: answers, not counts of files. B11: 16,300/s for 5 s. D6: pauses, one clock jump. D8: two power losses, wipes, no old disk drawn. D9, D10, D12, D40, D74: recovery, not times. D11: one twin. D15: no early `72000`, one look at garbage. D16: no false alarm. D21, D25, D29, D91: the statements of `edges`. D26, D49, D61: a few requests. D27: time-outs. D30. D33: a damaged snapshot at a start; no statement met a bad block. D41, D55, D68, D69, D72, D73: the cases of `guard`. D42: the application's DDL. D44: needless copies after lost receipts recur (known). D45: memory not measured. D47, D48: nothing lost, no damage to the store. D52. D58, D78: no query node ended. D66: only the triggers above. D67. D77: one feed of 8,000 steps, counted. D86: 4 catch-ups, no standby. |
 | Not checked | B12, D14, D22, D32, D38, D43, D51, D53, D56, D57, D59, D60, D62 to D65, D71, D75, D79 to D83, D87 to D89, D92 |
+
+## The ninth check, at `86e48986`
+
+A model that wrote none of the code made these runs at a load of 100 to 290. **Its table of runs and its recorders were lost** before they were entered here, so only its findings are known, and it counts for no promise as held.
+
+| what broke | how |
+|---|---|
+| B4 | `chaos` with seed 150116 failed `fresh` after a restart of all nodes, a known issue. In a run of `guard`, `live` was 42 s behind. |
+| D21, D23, D76 | The known issues of the cast of an `oidvector`, endless recursions, nulls in a feed and a lost query node's pins. |
+| D68 | An array of two dimensions got `0A000` through a view, a known issue. |
+
+The upgrades and the outside checks ran beside it, and their logs were lost unread.

@@ -12,6 +12,8 @@
 | 8000 to 8034, after the fixes of [DDL that changes values in passing](values-that-ddl-changes-in-passing.md) | Nothing, in 32 minutes. |
 | 20000 to 20044, on 15 only | Seed 20008: [a table that was published late was blamed](audit-blames-a-right-table.md). Seed 20032 ended in a repair that was not traced, and passed once after the fixes. |
 | 21000 to 21039 and 22000 to 22011 | Seed 21030: [a truncation opened a stale table](truncation-opens-a-stale-table.md). |
+| 40000 to 40029, and seed 20032 eight times, at `7258bb28` | Nothing, in 15 minutes. |
+| 50000 to 50061, at `325161bc` | Unknown: the log was lost unread. |
 
 The rows from 7000 on ran at a load of 100 to 250, so they took few seeds for their time.
 
