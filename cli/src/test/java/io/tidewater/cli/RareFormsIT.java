@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -289,6 +290,65 @@ class RareFormsIT {
         onBoth("SET TimeZone = 'UTC'");
         assertThat(rows(live, "SELECT a, b, c, d, e, f FROM \"spelled$changes\" WHERE _op = 'insert'"))
                 .isEqualTo(rows(source, "SELECT a, b, c, d, NULL, NULL FROM spelled"));
+    }
+
+    @Test
+    void noExpressionPassesForAPlainCast() throws SQLException {
+        String plain = "ALTER TABLE #_other ALTER c TYPE timestamptz; ";
+        String tokyo = " TYPE timestamptz USING c AT TIME ZONE 'Asia/Tokyo'";
+        List<String> known = List.of(
+                "ALTER TABLE # ALTER c TYPE timestamptz USING \"c\"\nAT TIME ZONE 'Asia/Tokyo'",
+                "DO $$ BEGIN ALTER TABLE # ALTER \"c\" TYPE timestamptz USING \"c\"\n AT TIME ZONE 'Asia/Tokyo'; END $$",
+                "DO $$ BEGIN ALTER TABLE # ALTER \"c\" TYPE timestamptz USING \"c\"; END $$",
+                "DO $$ BEGIN EXECUTE 'ALTER TABLE # ALTER c TYPE timestamptz'; END $$",
+                "ALTER TABLE # ALTER c TYPE timestamptz USING (c), ADD d int",
+                plain + "ALTER TABLE # ALTER c TYPE timestamptz USING (c::timestamptz)");
+        List<String> doubtful = List.of(
+                "ALTER TABLE # ALTER c TYPE timestamptz USING \"c\"\nAT TIME ZONE 'Etc/GMT-9'",
+                "ALTER TABLE # ALTER c TYPE timestamptz USING \"c\"\n + interval '1 day', ADD d int",
+                "DO $$ BEGIN ALTER TABLE # ALTER c TYPE timestamptz USING \"c\"\n + interval '1 day'; END $$",
+                "ALTER TABLE # ALTER c TYPE timestamptz USING \"c\"\n -- ;\n AT TIME ZONE 'Asia/Tokyo'",
+                "ALTER TABLE # ALTER c TYPE timestamptz USING (c, c + interval '1 day')::two_times #>> 1",
+                "ALTER TABLE # ADD \"C\" timestamp DEFAULT '2020-01-01'; ALTER TABLE # ALTER c TYPE timestamptz USING \"C\"",
+                plain + "ALTER TABLE # ALTER /* a /* b */ */ c" + tokyo,
+                plain + "ALTER TABLE # ALTER c -- why\n SET /**/ DATA" + tokyo,
+                plain + "ALTER TABLE # ALTER COLUMN\"c\"" + tokyo.strip(),
+                plain + "ALTER TABLE # ALTER U&\"\\0063\"" + tokyo,
+                "-- ALTER c TYPE timestamptz;\nALTER TABLE # ALTER c /**/" + tokyo);
+        List<String> all = Stream.concat(known.stream(), doubtful.stream()).toList();
+        change("""
+                CREATE TYPE two_times AS (a timestamp, b timestamp);
+                CREATE FUNCTION second_time(t two_times, int) RETURNS timestamp RETURN t.b;
+                CREATE OPERATOR #>> (LEFTARG = two_times, RIGHTARG = int, FUNCTION = second_time)""");
+        for (int i = 0; i < all.size(); i++) {
+            update(source, """
+                    CREATE TABLE cast% (id int PRIMARY KEY, c timestamp); CREATE TABLE cast%_other (c timestamp);
+                    INSERT INTO cast% VALUES (1, '2026-07-01')""".replace("%", Integer.toString(i)));
+        }
+        cluster.awaitPostgres();
+        onBoth("SET TimeZone = 'Europe/Berlin'");
+        for (int i = 0; i < all.size(); i++) {
+            update(source, all.get(i).replace("TABLE #", "TABLE cast" + i));
+        }
+        cluster.awaitPostgres();
+
+        Map<String, List<String>> shown = new HashMap<>();
+        Map<String, List<String>> right = new HashMap<>();
+        for (int i = 0; i < all.size(); i++) {
+            awaitReadable("cast" + i);
+            shown.put(all.get(i), rows(live, "SELECT c FROM \"cast%d$changes\" WHERE _op = 'insert'".formatted(i)));
+            right.put(all.get(i), rows(source, "SELECT %s FROM cast%d".formatted(i < known.size() ? "c" : "NULL", i)));
+        }
+        assertThat(shown).containsExactlyInAnyOrderEntriesOf(right);
+    }
+
+    @Test
+    void norDoesTheCastOfAColumnWhoseNameDiffersInCase() throws SQLException {
+        change("CREATE TABLE twins (id int PRIMARY KEY, n int, \"N\" int); INSERT INTO twins VALUES (1, 2, 3)");
+        change("ALTER TABLE twins ALTER \"n\" TYPE bigint USING \"N\"::bigint");
+        awaitReadable("twins");
+
+        assertSame("TABLE twins");
     }
 
     @Test

@@ -132,18 +132,26 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.cast_zones (root oid, statement text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   stamp text := E'(?:pg_catalog\\.)?timestamp(?:tz)?(?:\\s*\\(\\d\\))?(?:\\s*with(?:out)?\\s+time\\s+zone)?';
-  ending text := E'\\s*\\)?(?:\\s|/\\*[^*/]*\\*/|--[^\\n\\r]*(?:[\\n\\r]|$))*(?:[,;]|"\\n|$)';
+  -- In a function's context, the statement is followed by a quote and a new line.
+  ending text := E'(?:\\s|/\\*[^*/]*\\*/|--[^\\n\\r]*(?:[\\n\\r]|$))*(?:[,;]|"\\n|$)';
+  -- At least all that may stand between two words, so that no clause is overlooked.
+  gap text := E'\\s*(?:(?:/\\*|--).*)?';
 BEGIN
-  IF statement !~* E'type\\s+(pg_catalog\\.)?timestamp' THEN RETURN NULL; END IF;
+  IF statement !~* E'type\\s+(pg_catalog\\.)?timestamp' OR statement ~* E'\\mSQL function "|U&"' THEN RETURN NULL; END IF;
   RETURN (SELECT jsonb_object_agg(attname, coalesce(named_zone, current_setting('TimeZone')))
-    FROM pg_attribute, concat('"?', regexp_replace(attname, E'[][\\\\^$.|?*+(){}]', E'\\\\\\&', 'g'), '"?') spelling,
-      format(E'\\malter\\s+(?:column\\s+)?%s\\s+(?:set\\s+data\\s+)?type\\M', spelling) clause,
-      format(E'\\s+using\\s*\\(?\\s*%s', spelling) of_itself,
-      format(E'\\s+%s%s\\s+at\\s+time\\s+zone\\s+', stamp, of_itself) at_zone,
-      CAST((regexp_match(statement, clause || at_zone || quote_literal('(utc|gmt|[a-z_]+/[a-z_/-]+)'), 'i'))[1] AS text) named_zone
+    FROM pg_attribute a, regexp_replace(replace(attname, '"', '""'), E'[][\\\\^$.|?*+(){}]', E'\\\\\\&', 'g') letters,
+      format('(?:"%s"|%1$s)', letters) spelling,
+      -- PostgreSQL cuts a name that is too long.
+      format('%s(?:column%1$s)?"?%s%s"?%1$s(?:set%1$s' || 'data%1$s)?type', gap, letters, CASE WHEN octet_length(attname) >= 60 THEN '.*' END) any_clause,
+      format(E'\\s+(?:column\\s+)?%s\\s+(?:set\\s+data\\s+)?type\\s+%s', spelling, stamp) clause,
+      format(E'%s\\s+at\\s+time\\s+zone\\s+', spelling) at_zone,
+      CAST((regexp_match(statement, format(E'\\malter%s\\s+using\\s*\\(?\\s*%s%L', clause, at_zone, '(utc|gmt|[a-z_]+/[a-z_/-]+)'), 'i'))[1] AS text) named_zone,
+      coalesce(at_zone || quote_literal(named_zone), format(E'(?:%s(?:\\s*::\\s*%s)?|cast\\s*\\(\\s*%1$s\\s+as\\s+%2$s\\s*\\))', spelling, stamp)) value,
+      format(E'%s(?:\\s+using\\s*(?:%s|\\(\\s*%2$s\\s*\\)))%s%s', clause, value, CASE WHEN named_zone IS NULL THEN '?' END, ending) known_clause
     WHERE attrelid = root AND attnum > 0 AND atttypid IN ('timestamp'::regtype, 'timestamptz'::regtype)
-      AND statement ~* clause AND statement !~* format('%s(?!%s%s)', clause, CASE WHEN named_zone IS NOT NULL THEN at_zone || quote_literal(named_zone)
-        ELSE format(E'\\s+%s(?:%s(?:\\s*::\\s*%1$s)?|\\s+using\\s+cast\\s*\\(\\s*%3$s\\s+as\\s+%1$s\\s*\\))?', stamp, of_itself, spelling) END, ending));
+      AND statement ~* (E'\\malter' || clause) AND statement !~* format(E'\\malter\\M(?!%s)%s', known_clause, any_clause)
+      -- These patterns ignore case.
+      AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attnum <> a.attnum AND lower(attname) = lower(a.attname)));
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.announce (root oid) RETURNS void LANGUAGE plpgsql AS $$

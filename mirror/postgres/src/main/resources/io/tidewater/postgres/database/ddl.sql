@@ -141,6 +141,8 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.only_casts (statement text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
   SELECT statement ~* E'alter\\s+table' AND statement !~* E'\\mSQL function|\\m(extension|add)\\M' AND regexp_replace(statement,
     E'\\malter +(?:column +)?("?\\w+"?) +(?:set data )?type +(\\w+) +using +\\1::\\2\\s*(?:[,;]|$)', ' ', 'gi') !~* E'\\musing\\M'
+    -- That pattern ignores case, and quoted names do not.
+    AND NOT EXISTS (SELECT FROM regexp_matches(statement, E'("\\w+") +(?:set data )?type +\\w+ +using +("\\w+")', 'gi') names WHERE names[1] <> names[2])
 $$;
 
 -- Plans are kept for the session, while catalogs grow and their statistics lag. Lookups by index suit every size.
