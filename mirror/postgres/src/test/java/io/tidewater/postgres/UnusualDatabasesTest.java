@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Position;
+import io.tidewater.postgres.database.Database;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.ColumnType;
@@ -69,6 +70,44 @@ class UnusualDatabasesTest extends OnEachVersion {
                         view.heading().namespace() + "." + view.heading().name())
                 .containsExactly("front.t");
         assertThat(SourceNames.of(then.database()).hasRelation("side", "t")).isTrue();
+    }
+
+    @Test
+    void anOlderLookAtTheNamesDoesNotUndoThat() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE SCHEMA side");
+        rig.start();
+        rig.settled();
+        // Each look at the names now waits for a lock, after it has taken its snapshot.
+        rig.sql("SELECT pg_advisory_lock(1)", """
+                CREATE OR REPLACE FUNCTION %s.is_convertible(value text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN
+                  IF current_query() ~ 'holds_rows' THEN PERFORM pg_advisory_xact_lock_shared(1); END IF;
+                  RETURN true;
+                END $$""".formatted(
+                        Database.of(rig.config()).name()));
+        awaitHeldLook();
+        // A new namesake spares the next look its rest.
+        rig.sql("CREATE SCHEMA news CREATE SEQUENCE t", "SELECT pg_advisory_unlock(1), pg_advisory_lock(1)");
+        awaitHeldLook();
+
+        rig.sql("CREATE MATERIALIZED VIEW side.t AS SELECT 1");
+        rig.caughtUp();
+        rig.sql("SELECT pg_advisory_unlock(1), pg_advisory_lock(1)");
+        Eventually.until(
+                "that look is published",
+                () -> SourceNames.of(rig.settled().database()).hasSchema("news"));
+
+        assertThat(SourceNames.of(rig.settled().database()).hasRelation("side", "t"))
+                .isTrue();
+        rig.sql("DROP MATERIALIZED VIEW side.t; CREATE SCHEMA last CREATE SEQUENCE t", "SELECT pg_advisory_unlock(1)");
+        Eventually.until(
+                "the name is free again",
+                () -> !SourceNames.of(rig.settled().database()).hasRelation("side", "t"));
+    }
+
+    private void awaitHeldLook() {
+        Eventually.until("a look waits", () -> !rig.query("""
+                SELECT pid FROM pg_locks JOIN pg_database d ON d.oid = database
+                WHERE locktype = 'advisory' AND objid = 1 AND NOT granted AND datname = current_database()""").isEmpty());
     }
 
     @Test

@@ -1,60 +1,57 @@
 package io.tidewater.postgres.facts;
 
-import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.SourceUrl;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes the database's attributes to its log when they change, so that they reach the mirror in commit order. */
 public final class Facts {
     private final List<Fact> facts;
     private final ViewWatch views;
-    private final Unhurried routines = Unhurried.routines();
-
-    /** The transactions whose own lists of routines the mirror holds. */
-    private final Set<Long> routineWriters = ConcurrentHashMap.newKeySet();
-
-    private final Map<String, Attributes> announced = new ConcurrentHashMap<>();
+    private final WriterLists names;
+    private final WriterLists routines;
+    private final Map<String, Attributes> announced = new HashMap<>();
 
     /** @param published the attributes that the mirror has already */
     public Facts(SourceUrl url, Links links, Attributes published) {
         views = new ViewWatch(published);
-        routineWriters.addAll(SourceRoutine.writers(published));
+        names = new WriterLists(Unhurried.names(), SourceNames.NEW, published);
+        routines = new WriterLists(Unhurried.routines(), SourceRoutine.NEW, published);
         facts = List.of(
                 new DefaultSettings(url),
                 Unhurried.exclusions(),
-                Unhurried.names(),
+                names.fact(),
                 Unhurried.roles(),
                 Unhurried.comments(),
                 Unhurried.foreignKeys(),
                 Unhurried.domains(),
-                routines,
+                routines.fact(),
                 new UsedCollations(links, published),
                 new PredefinedCollations(links, published));
     }
 
-    /** Says that something else has changed a topic in the mirror, so that it is announced again. Any thread may call it. */
-    public void doubt(String topic) {
-        announced.remove(topic);
-    }
-
-    /** The same for one view. */
+    /** Says that something else has changed a view in the mirror, so that it is announced again. Any thread may call it. */
     public void doubtView(long oid) {
         views.doubt(oid);
     }
 
     /** Has the routines that a transaction listed taken back, after a look that sees its work. Any thread may call it. */
     public void supersedeRoutinesOf(long writer) {
-        routineWriters.add(writer);
+        routines.add(writer);
+    }
+
+    /** The same for the relations that it listed as hiding others. */
+    public void supersedeNamesOf(long writer) {
+        names.add(writer);
     }
 
     /** What has kept a view from being described for some time, because others keep it locked. */
@@ -68,10 +65,8 @@ public final class Facts {
 
     public void announceChanges(Link link) {
         views.begin(link); // A view that joins the mirror is about to leave the list of what hides its namesakes.
-        List<Long> ended = endedRoutineWriters(link);
-        if (!ended.isEmpty()) {
-            routines.hurry();
-        }
+        names.beforeLook(link);
+        routines.beforeLook(link);
         for (Fact fact : facts) {
             Attributes now = fact.read(link);
             if (!now.equals(announced.get(fact.topic()))) {
@@ -79,18 +74,8 @@ public final class Facts {
                 announced.put(fact.topic(), now);
             }
         }
-        for (long writer : ended) {
-            routineWriters.remove(writer);
-            announce(link, SourceRoutine.topicOfWriter(writer), Attributes.NONE);
-        }
+        names.afterLook(link);
+        routines.afterLook(link);
         views.announceChanges(link);
-    }
-
-    /** A commit is in the log before others can see it. Its lock, which has the low half of its id, goes only after that. */
-    private List<Long> endedRoutineWriters(Link link) {
-        long[] writers = Longs.toArray(routineWriters);
-        return writers.length == 0 ? List.of() : link.query("""
-                SELECT writer FROM unnest(?::bigint[]) writer WHERE (writer & 4294967295) NOT IN (
-                  SELECT transactionid::text::bigint FROM pg_locks WHERE locktype = 'transactionid')""", row -> row.getLong(1), writers);
     }
 }

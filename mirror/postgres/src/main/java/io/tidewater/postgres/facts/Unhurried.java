@@ -29,7 +29,7 @@ final class Unhurried implements Fact {
     }
 
     /** The {@link SourceNames}. Only a namesake can hide a table or view, so few names are ever listed. */
-    static Fact names() {
+    static Unhurried names() {
         return new Unhurried(SourceNames.TOPIC, """
                 WITH namesakes AS MATERIALIZED (
                   SELECT oid, relname, relnamespace FROM (

@@ -8,7 +8,6 @@ import io.tidewater.postgres.tables.Notice;
 import io.tidewater.postgres.tables.SourceTable;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
-import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceView;
 import java.util.Optional;
@@ -62,12 +61,12 @@ final class DoubtfulNotices {
 
     void hide(Notice.Hiding notice) {
         catalog.learn(notice);
-        facts.doubt(SourceNames.TOPIC); // It may be gone again before anyone looks.
+        facts.supersedeNamesOf(notice.writer());
     }
 
     void add(Notice.Routines notice) {
-        catalog.learn(new Notice.Learned(
-                SourceRoutine.topicOfWriter(notice.writer()), SourceRoutine.attributes(notice.byName())));
+        catalog.learn(
+                new Notice.Learned(SourceRoutine.NEW.of(notice.writer()), SourceRoutine.attributes(notice.byName())));
         facts.supersedeRoutinesOf(notice.writer());
     }
 

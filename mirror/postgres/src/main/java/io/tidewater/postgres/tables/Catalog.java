@@ -451,8 +451,8 @@ public final class Catalog {
     }
 
     public void learn(Notice.Hiding notice) {
-        learn(new Notice.Learned(
-                SourceNames.TOPIC, SourceNames.topicWith(database, notice.namespace(), notice.name())));
+        String topic = SourceNames.NEW.of(notice.writer());
+        learn(new Notice.Learned(topic, SourceNames.with(database.topic(topic), notice.namespace(), notice.name())));
     }
 
     /** Returns false if no mirrored table has this oid. */

@@ -138,8 +138,12 @@ public sealed interface Notice {
         }
     }
 
-    /** A relation that is not mirrored has just come to share its name with a table. */
-    record Hiding(String namespace, String name) implements Notice {}
+    /**
+     * A relation that is not mirrored has just come to share its name with a table.
+     *
+     * @param writer its transaction, or 0 in the notices of earlier versions
+     */
+    record Hiding(long writer, String namespace, String name) implements Notice {}
 
     /** The routines that a transaction sees after DDL on one. It cannot see those of others that overlap with it. */
     record Routines(long writer, Map<String, List<SourceRoutine>> byName) implements Notice {}

@@ -120,7 +120,7 @@ BEGIN
       WHERE other.relname = c.relname AND other.oid <> c.oid AND (other.relkind IN ('r', 'p', 'v') OR c.relkind IN ('r', 'p', 'v')))
   LOOP
     IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
-    PERFORM @mirror@.emit(json_build_object('kind', 'hiding', 'namespace', nspname, 'name', relname))
+    PERFORM @mirror@.emit(json_build_object('kind', 'hiding', 'writer', pg_current_xact_id()::text::bigint, 'namespace', nspname, 'name', relname))
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relname = name AND relpersistence <> 't'
       AND CASE WHEN relkind = 'v' THEN NOT @mirror@.mirrors_view(c.oid)

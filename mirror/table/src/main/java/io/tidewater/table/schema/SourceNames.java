@@ -1,10 +1,12 @@
 package io.tidewater.table.schema;
 
+import com.google.common.collect.Sets;
 import io.tidewater.base.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -15,24 +17,29 @@ import java.util.TreeSet;
  */
 public record SourceNames(Map<String, Set<String>> unmirrored) {
     public static final String TOPIC = "names";
+    public static final WriterTopics NEW = new WriterTopics("new_names");
 
     public static SourceNames of(Attributes database) {
         Map<String, Set<String>> unmirrored = new HashMap<>();
-        database.topic(TOPIC)
-                .values()
-                .forEach((schema, json) -> unmirrored.put(
-                        schema,
-                        Set.copyOf(List.of(Json.parse(json.getBytes(StandardCharsets.UTF_8), String[].class)))));
+        NEW.beside(TOPIC, database)
+                .forEach(listed -> listed.values()
+                        .forEach((schema, json) -> unmirrored.merge(
+                                schema,
+                                parse(json),
+                                (some, more) -> Sets.union(some, more).immutableCopy())));
         return new SourceNames(unmirrored);
     }
 
-    /** The topic with one more relation. */
-    public static Attributes topicWith(Attributes database, String schema, String name) {
-        Set<String> names = new TreeSet<>(of(database).unmirrored.getOrDefault(schema, Set.of()));
+    /** A list with one more relation. */
+    public static Attributes with(Attributes listed, String schema, String name) {
+        Set<String> names =
+                new TreeSet<>(listed.get(schema).map(SourceNames::parse).orElse(Set.of()));
         names.add(name);
-        Map<String, String> topic = new HashMap<>(database.topic(TOPIC).values());
-        topic.put(schema, Json.text(names));
-        return Attributes.of(topic);
+        return listed.with(schema, Optional.of(Json.text(names)));
+    }
+
+    private static Set<String> parse(String json) {
+        return Set.copyOf(List.of(Json.parse(json.getBytes(StandardCharsets.UTF_8), String[].class)));
     }
 
     public boolean hasSchema(String schema) {

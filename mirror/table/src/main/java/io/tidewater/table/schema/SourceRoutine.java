@@ -9,9 +9,6 @@ import com.google.common.collect.SetMultimap;
 import io.tidewater.base.Json;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A function or operator of the source's own that has the name of one of PostgreSQL's, or a cast by a function of its own.
@@ -28,8 +25,7 @@ public record SourceRoutine(
     /** The name under which casts are listed. */
     public static final String CAST = "cast";
 
-    /** What transactions listed with their DDL, as {@code WRITER.NAME}. It counts until {@link #TOPIC} has caught up. */
-    private static final String NEW = "new_routines";
+    public static final WriterTopics NEW = new WriterTopics("new_routines");
 
     public SourceRoutine {
         requireNonNull(schema);
@@ -46,9 +42,8 @@ public record SourceRoutine(
 
     public static Map<String, List<SourceRoutine>> byName(Attributes database) {
         SetMultimap<String, SourceRoutine> routines = LinkedHashMultimap.create();
-        Stream.concat(Stream.of(TOPIC), writers(database).stream().map(SourceRoutine::topicOfWriter))
-                .forEach(topic -> database.topic(topic)
-                        .values()
+        NEW.beside(TOPIC, database)
+                .forEach(listed -> listed.values()
                         .forEach((name, json) -> routines.putAll(
                                 name, List.of(Json.parse(json.getBytes(UTF_8), SourceRoutine[].class)))));
         return Map.copyOf(Maps.transformValues(routines.asMap(), List::copyOf));
@@ -56,16 +51,5 @@ public record SourceRoutine(
 
     public static Attributes attributes(Map<String, List<SourceRoutine>> byName) {
         return Attributes.of(Maps.transformValues(byName, routines -> Json.text(List.copyOf(routines))));
-    }
-
-    public static String topicOfWriter(long writer) {
-        return NEW + "." + writer;
-    }
-
-    /** The transactions whose lists still count. */
-    public static Set<Long> writers(Attributes database) {
-        return database.topic(NEW).values().keySet().stream()
-                .map(name -> Long.valueOf(name.substring(0, name.indexOf('.'))))
-                .collect(Collectors.toSet());
     }
 }
