@@ -11,3 +11,5 @@
 **Test.** `RareFormsIT.theFeedOfAnEmptyTableOutlastsAChangeOfType`, which failed without the fix.
 
 **A new tester (a model) tried `0cdc3681`.** Both first cases pass on 15. On 18, 11 ways to empty and retype (one transaction, TRUNCATE, during a refill, rolled back, NOT NULL) were right in live and applied, and PyIceberg's counts agreed. A table without a key, or a retyped key column, is still copied again and loses its feed.
+
+**That stays so.** A feed's files are sorted by the key, and a table without one has its rows indexed by their content, so neither outlasts a new type. It is the new copy that the manual describes for a table with rows. A reader is told: the feed begins with a `truncate`, and `oldest_position` moves past the lost entries. `FeedTest.norDoesThatOfAnEmptyTableWhoseRowsAreToldApartByARetypedColumn` checks both.

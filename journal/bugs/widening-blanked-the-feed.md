@@ -24,6 +24,15 @@ A timestamp without a modifier counts as one of six digits.
 
 Any other `USING` is never applied to older entries, since it may call anything.
 
+**Why no fix gives all of them.** In the marked test an entry holds `'abc'`, and the column is now an `int`. A feed has one type for each column, so the entry has no value there, and the source never computed one for a row that was gone by then. These ways were weighed again from the code, and none was built:
+
+- Failing a read of such an entry stops every replay that selects the column, until the entry expires. Iceberg's readers would lose the whole feed.
+- Converting the values that fit, such as a small `bigint` to `int`, leaves null for the rest, where it is harder to notice. Files are skipped by converted bounds and by their counts of nulls, which both hold only for a conversion that takes every value.
+- Starting the feed anew is never wrong, but drops unread entries of all columns, deletes too, and makes the whole table unreadable during its copy.
+- Showing the former column beside the new one would keep every value. It changes the columns of `SELECT *` for existing readers, and needs its own rules for exclusions and purging.
+
+A replay still ends at the right rows, through the refill's updates.
+
 **Tried to break it.** Twelve widenings in one statement kept their older values, also under filters. Iceberg and deletes were not tried.
 
 **Other spellings.** A model that read the fix for time zones found that `USING CAST(c AS timestamptz)`, `pg_catalog.timestamptz` and a comment after the clause still gave null. `cast_zones` now knows them, and `RareFormsIT.andDoSoUnderOtherSpellingsOfTheCastButNoOtherExpression` checks that. A comment within the clause still gives null.

@@ -31,6 +31,21 @@ class FeedTest extends OnEachVersion {
                 .isBetween(deleted, mirror.position().value());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id int", "id int PRIMARY KEY"})
+    void norDoesThatOfAnEmptyTableWhoseRowsAreToldApartByARetypedColumn(String column) {
+        rig.sql("CREATE TABLE t (%s); INSERT INTO t VALUES (1)".formatted(column));
+        rig.start();
+        rig.settled();
+        rig.sql("DELETE FROM t");
+        long deleted = rig.settled().position().value();
+
+        assertRestarts(1, "ALTER TABLE t ALTER id TYPE text; INSERT INTO t VALUES ('a')");
+        Snapshot mirror = rig.settled();
+        assertThat(mirror.summary(MirrorRig.table(mirror, "t").id()).feedAfter().value())
+                .isBetween(deleted, mirror.position().value());
+    }
+
     @Test
     void aFeedThatTakesThePlaceOfAnotherBeginsWithATruncation() throws IOException {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
