@@ -352,6 +352,53 @@ class RareFormsIT {
     }
 
     @Test
+    void aStoredNameKeepsItsSchemaWhereANamesakeIsOnThePath() throws SQLException {
+        change("""
+                CREATE SCHEMA one; CREATE SCHEMA two; SET search_path = one; CREATE TYPE "a,b" AS ENUM ();
+                CREATE FUNCTION single("a,b", "a,b"[]) RETURNS int RETURN 1;
+                CREATE FUNCTION "Twice"(int) RETURNS int RETURN 1; CREATE FUNCTION "Twice"(text) RETURNS int RETURN 1;
+                CREATE FUNCTION same(int) RETURNS int RETURN 1; CREATE FUNCTION two.same(int) RETURNS int RETURN 1;
+                CREATE FUNCTION apart(int) RETURNS int RETURN 1; CREATE FUNCTION two.apart(text) RETURNS int RETURN 1;
+                CREATE FUNCTION public.overloaded() RETURNS int RETURN 1; CREATE FUNCTION public.overloaded(int) RETURNS int RETURN 1;
+                CREATE FUNCTION pi(int) RETURNS int RETURN 1; CREATE FUNCTION two.pi() RETURNS int RETURN 1;
+                CREATE OPERATOR !!! (RIGHTARG = int, FUNCTION = same); CREATE OPERATOR two.!!! (RIGHTARG = int, FUNCTION = same);
+                CREATE OPERATOR @@! (RIGHTARG = int, FUNCTION = "Twice"); CREATE OPERATOR @@! (RIGHTARG = text, FUNCTION = "Twice");
+                CREATE OPERATOR ||/ (RIGHTARG = text, FUNCTION = "Twice");
+                CREATE OPERATOR <!> (LEFTARG = "a,b", RIGHTARG = "a,b"[], FUNCTION = single);
+                CREATE TEXT SEARCH CONFIGURATION english (COPY = simple); CREATE TEXT SEARCH DICTIONARY simple (TEMPLATE = simple);
+                CREATE COLLATION "POSIX" FROM "C";
+                CREATE TABLE procs AS SELECT oid::int AS id, oid::regproc AS a, oid::regprocedure AS b, ARRAY[oid::regproc] AS c
+                  FROM pg_proc WHERE proname IN ('single', 'Twice', 'same', 'apart', 'pi', 'abs', 'overloaded');
+                CREATE TABLE opers AS SELECT oid::int AS id, oid::regoper AS a, oid::regoperator AS b
+                  FROM pg_operator WHERE oprname IN ('!!!', '@@!', '||/', '<!>', '^');
+                CREATE TABLE others AS SELECT 1 AS id, '{one.english,english}'::regconfig[] AS a,
+                  '{one.simple,simple}'::regdictionary[] AS b, ARRAY['one."POSIX"', '"POSIX"']::regcollation[] AS c""");
+        List.of("one.procs", "one.opers", "one.others").forEach(this::awaitReadable);
+        awaitRow("SELECT 1 FROM one.procs WHERE a::text = 'public.overloaded'");
+
+        for (String path : List.of("''", "one", "two", "one, two", "two, one", "two, one, pg_catalog")) {
+            onBoth("SET search_path = " + path);
+            assertSame(
+                    "SELECT a, b, c, a::text FROM one.procs ORDER BY id",
+                    "SELECT a, b FROM one.opers ORDER BY id",
+                    "SELECT a, b, c FROM one.others");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "No event trigger lists such a namesake", failsWith = "the stored name", intermittent = true)
+    void andDoesSoFromTheCommitOfTheNamesake() throws SQLException {
+        change("""
+                CREATE FUNCTION handler() RETURNS int RETURN 1; CREATE TABLE handlers (id int PRIMARY KEY, f regproc);
+                INSERT INTO handlers VALUES (1, 'handler'); CREATE TABLE overloads (id int PRIMARY KEY)""");
+        awaitReadable("handlers");
+        update(source, "CREATE FUNCTION handler(int) RETURNS int RETURN 1; INSERT INTO overloads VALUES (1)");
+        awaitRow("SELECT f FROM handlers, overloads");
+
+        assertThat(rows(live, "SELECT f FROM handlers")).as("the stored name").containsExactly("public.handler");
+    }
+
+    @Test
     void aZoneWhoseEarlyHistoryIsUnknownInventsNoOldEntry() throws SQLException {
         change("CREATE TABLE births (id int PRIMARY KEY, born timestamp); INSERT INTO births VALUES (1, '1935-07-01')");
         change("SET TimeZone = 'Europe/Amsterdam'; ALTER TABLE births ALTER born TYPE timestamptz");

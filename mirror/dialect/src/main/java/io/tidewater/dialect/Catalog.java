@@ -3,6 +3,7 @@ package io.tidewater.dialect;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.SourceEncoding;
+import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.sql.NameRules;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
@@ -35,6 +36,14 @@ public interface Catalog {
 
     /** The qualified names that are on the search path but that it does not find. */
     default List<String> hiddenNames() {
+        return List.of();
+    }
+
+    /**
+     * The same for the values of a type that names no relation or type, such as {@code regproc}. A name that is ambiguous
+     * finds nothing.
+     */
+    default List<String> hiddenNames(PrintedType type) {
         return List.of();
     }
 

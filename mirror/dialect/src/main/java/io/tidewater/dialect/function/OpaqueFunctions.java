@@ -8,6 +8,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.InputForms;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.QuotedNames;
+import io.tidewater.dialect.value.StoredNames;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgwire.PgException;
@@ -17,7 +18,6 @@ import io.tidewater.pgwire.TypeIdentity;
 import io.tidewater.pgwire.UserType;
 import io.tidewater.pgwire.codec.Inet;
 import io.tidewater.pgwire.codec.PgArray;
-import io.tidewater.pgwire.sql.Quoting;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -65,7 +65,12 @@ final class OpaqueFunctions {
         });
         table.scalar("#on_path(text, bool, text[], text[]) text")
                 .java((String text, Boolean array, List<String> schemas, List<String> hidden) ->
-                        each(text, array, name -> onPath(name, schemas, hidden)));
+                        each(text, array, new StoredNames(schemas, hidden)::ofType));
+        for (boolean array : new boolean[] {false, true}) {
+            table.scalar(otherOnPath(array) + "(text, text[], text[], text[]) text")
+                    .java((String text, List<String> schemas, List<String> types, List<String> hidden) ->
+                            each(text, array, name -> new StoredNames(schemas, types).ofOther(name, hidden)));
+        }
         table.scalar("#quote_names(text, bool) text")
                 .java((String text, Boolean array) -> each(text, array, QuotedNames::in));
         table.scalar("#plain_money(text, bool) text")
@@ -140,12 +145,16 @@ final class OpaqueFunctions {
         Expr isArray = new Expr.Constant(type.is(Kind.ARRAY), SqlType.BOOL);
         if (scalar.identity() instanceof PrintedType printed
                 && printed.typeName().startsWith("reg")) {
-            Expr names = functions.call(
-                    "#on_path",
-                    text,
-                    isArray,
-                    new Expr.Constant(functions.catalog().searchedSchemas(), SqlType.TEXT.array()),
-                    new Expr.Constant(functions.catalog().hiddenNames(), SqlType.TEXT.array()));
+            Expr schemas = texts(functions.catalog().searchedSchemas());
+            Expr types = texts(functions.catalog().hiddenNames());
+            Expr names = printed == PrintedType.REGCLASS || printed == PrintedType.REGTYPE
+                    ? functions.call("#on_path", text, isArray, schemas, types)
+                    : functions.call(
+                            otherOnPath(type.is(Kind.ARRAY)),
+                            text,
+                            schemas,
+                            types,
+                            texts(functions.catalog().hiddenNames(printed)));
             return Optional.of(
                     ConventionRules.quotesAll(functions.conventions())
                             ? functions.call("#quote_names", names, isArray)
@@ -162,15 +171,12 @@ final class OpaqueFunctions {
         return array ? PgArray.parse(text).map(change).toString() : change.apply(text);
     }
 
-    /** Capture reads names with no schema on its path. */
-    private static String onPath(String name, List<String> schemas, List<String> hidden) {
-        return schemas.stream()
-                .map(schema -> Quoting.identifierIfNeeded(schema) + ".")
-                .filter(prefix -> name.startsWith(prefix)
-                        && !hidden.contains(CharMatcher.anyOf("[]").trimTrailingFrom(name)))
-                .map(prefix -> name.substring(prefix.length()))
-                .findFirst()
-                .orElse(name);
+    private static String otherOnPath(boolean array) {
+        return array ? "#others_on_path" : "#other_on_path";
+    }
+
+    private static Expr texts(List<String> values) {
+        return new Expr.Constant(values, SqlType.TEXT.array());
     }
 
     /** Money is an integer, all of whose digits every {@code lc_monetary} prints. The C locale takes it for cents. */

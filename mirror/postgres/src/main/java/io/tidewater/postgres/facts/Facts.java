@@ -30,6 +30,7 @@ public final class Facts {
                 new DefaultSettings(url),
                 Unhurried.exclusions(),
                 names.fact(),
+                Unhurried.namesakes(),
                 Unhurried.roles(),
                 Unhurried.comments(),
                 Unhurried.foreignKeys(),

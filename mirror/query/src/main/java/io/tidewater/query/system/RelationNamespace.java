@@ -10,6 +10,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.pgwire.PgException;
+import io.tidewater.pgwire.PrintedType;
 import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.session.Convention;
 import io.tidewater.pgwire.sql.NameRules;
@@ -83,6 +84,11 @@ public final class RelationNamespace {
         @Override
         public List<String> hiddenNames() {
             return namespace.hiddenNames(path);
+        }
+
+        @Override
+        public List<String> hiddenNames(PrintedType type) {
+            return Namesakes.hidden(namespace.database, type, path);
         }
 
         @Override
