@@ -26,7 +26,7 @@ Any other `USING` is never applied to older entries, since it may call anything.
 
 **Why no fix gives all of them.** In the marked test an entry holds `'abc'`, and the column is now an `int`. A feed has one type for each column, so the entry has no value there, and the source never computed one for a row that was gone by then. These ways were weighed again from the code, and none was built:
 
-- Failing a read of such an entry stops every replay that selects the column, until the entry expires. Iceberg's readers would lose the whole feed.
+- Failing a read of such an entry stops every replay that selects the column, until the entry expires.
 - Converting the values that fit, such as a small `bigint` to `int`, leaves null for the rest, where it is harder to notice. Files are skipped by converted bounds and by their counts of nulls, which both hold only for a conversion that takes every value.
 - Starting the feed anew is never wrong, but drops unread entries of all columns, deletes too, and makes the whole table unreadable during its copy.
 - Showing the former column beside the new one would keep every value. It changes the columns of `SELECT *` for existing readers, and needs its own rules for exclusions and purging.
