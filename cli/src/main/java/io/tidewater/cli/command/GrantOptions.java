@@ -27,6 +27,10 @@ final class GrantOptions {
         String fullName() {
             return schema + "." + name;
         }
+
+        boolean isNamesakeOf(Table other) {
+            return id != other.id && schema.equals(other.schema) && name.equals(other.name);
+        }
     }
 
     @Parameters(index = "0", paramLabel = "NAME")
@@ -133,10 +137,15 @@ final class GrantOptions {
     }
 
     private static Optional<Integer> find(List<Table> known, String name, String suffix) {
-        return Stream.of("public." + name, name)
+        Optional<Table> found = Stream.of("public." + name, name)
                 .flatMap(full -> known.stream().filter(table -> full.equals(table.fullName() + suffix)))
-                .map(Table::id)
                 .findFirst();
+        if (found.isPresent() && known.stream().anyMatch(found.get()::isNamesakeOf)) {
+            throw new UserError(
+                    "Two tables or views are called '%s' until capture has described both again. Try again then."
+                            .formatted(found.get().fullName()));
+        }
+        return found.map(Table::id);
     }
 
     /** In words, such as {@code all tables in sales, public.invoices$changes}. */

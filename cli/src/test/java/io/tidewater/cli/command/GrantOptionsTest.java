@@ -1,6 +1,7 @@
 package io.tidewater.cli.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Selection;
@@ -25,6 +26,21 @@ class GrantOptionsTest {
     void revokingATableLeavesAnAbsentOneItsGrant() {
         options.names = List.of("sales.deals");
         assertThat(options.revokedFrom(byName(1, 2, ABSENT), KNOWN)).isEqualTo(byName(2, ABSENT));
+    }
+
+    @Test
+    void aNameThatTwoTablesHaveIsNeitherGrantedNorRevoked() {
+        List<GrantOptions.Table> known = List.of(
+                new GrantOptions.Table(1, "public", "t", false),
+                new GrantOptions.Table(2, "public", "t", false),
+                new GrantOptions.Table(3, "sales", "t", false));
+        for (String name : List.of("t", "public.t", "t$changes")) {
+            options.names = List.of(name);
+            assertThatThrownBy(() -> options.toGrant(known)).hasMessageContaining("Try again");
+            assertThatThrownBy(() -> options.revokedFrom(byName(1, 2), known)).hasMessageContaining("Try again");
+        }
+        options.names = List.of("sales.t");
+        assertThat(options.toGrant(known).tables().tableIds()).containsExactly(3);
     }
 
     private static Grants byName(Integer... ids) {
