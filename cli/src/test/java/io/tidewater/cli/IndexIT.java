@@ -59,6 +59,8 @@ class IndexIT {
             update(source, "UPDATE parcels SET customer = " + customer(8) + " WHERE id = 7");
             update(source, "DELETE FROM parcels WHERE id = 8");
             checkChanges(cluster, source, "live");
+            assertThat(cluster.run("index create", "parcels", "colour").err()).contains("resume apply");
+            assertThat(cluster.run("index create", "crates", "code").err()).contains("resume apply");
             cluster.run("resume apply").succeeded();
             checkChanges(cluster, source, "applied");
 

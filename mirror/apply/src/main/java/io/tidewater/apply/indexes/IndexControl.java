@@ -69,20 +69,36 @@ public final class IndexControl {
                         || name.equals(table.schema().namespace() + "."
                                 + table.schema().name()))
                 .toList();
-        if (named.size() != 1) {
-            throw new UserError((named.isEmpty()
-                            ? "The mirror has no table %s, or has not applied its creation yet."
+        if (named.isEmpty()) {
+            throw notApplied("The mirror has no table " + name);
+        }
+        if (named.size() > 1) {
+            boolean inOneSchema = named.stream()
+                            .map(table -> table.schema().namespace())
+                            .distinct()
+                            .count()
+                    == 1;
+            throw new UserError((inOneSchema
+                            ? "Two tables are called %s until a rename has been applied. Try again then."
                             : "Several schemas have a table %s. Name one as SCHEMA.NAME.")
                     .formatted(name));
         }
         return named.getFirst();
     }
 
-    private static int columnId(TableState table, String name) {
+    private int columnId(TableState table, String name) {
         return table.schema()
                 .column(name)
-                .orElseThrow(() -> new UserError(
-                        "%s has no column %s.".formatted(table.schema().name(), name)))
+                .orElseThrow(() -> notApplied(
+                        "%s has no column %s".formatted(table.schema().name(), name)))
                 .id();
+    }
+
+    /** Names are those of the target tables, so {@code live} may already show one that is missing here. */
+    private UserError notApplied(String lack) {
+        return new UserError(lack
+                + (versions.poll().paused()
+                        ? " as of where apply is paused. If it is newer, run `tidewater resume apply` first."
+                        : ", or that name has not been applied yet."));
     }
 }
