@@ -112,6 +112,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         }
         staleSettings.noteStart(() -> catalogAt(published.map(Bookmark::of)).map(RecordedChoice::of));
         Server server = choosePrimary(published);
+        staleSettings.noteInstalled(database.on(server));
         SlotLease taken = takeLease(server);
         lease = taken;
         try {
@@ -258,7 +259,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         ChoiceHistory.inMirror(catalog).refuseOldFile(context.config());
         Attributes earlier = recorded.settings().orElse(Attributes.NONE);
         IncludedTables.requireMatches(link, context.config(), earlier);
-        Installation.update(link, context.config(), earlier);
+        Installation.update(link, context.config(), earlier, () -> staleSettings.refuseInstalled(link));
     }
 
     /** A server that began as a primary before a commit cannot have been restored or promoted since. */

@@ -327,6 +327,41 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
+    void aNodeThatLeadsDoesNotUndoAChoiceThatIsInstalledBesideIt() throws IOException {
+        rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'shown' AS ssn");
+        rig.set("source.exclude_columns", "users.ssn");
+        rig.start();
+        rig.set("source.exclude_columns", "");
+        rig.install();
+
+        rig.awaitProblem("Restart it");
+        rig.stopCapture();
+        rig.startCapture();
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("users", List.of("1|shown")));
+    }
+
+    @Test
+    void aNodeThatStoodByDoesNotUndoAChoiceThatNoneHasTakenUp(@TempDir Path folder) throws IOException {
+        rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'shown' AS ssn");
+        rig.set("source.exclude_columns", "users.ssn");
+        rig.start();
+        var older = new NodeContext(
+                rig.config(), TestNodes.onLoopback(Role.CAPTURE, 1, folder).getFirst(), false, Environment.SYSTEM);
+        try (var second = new PostgresSource(older, new WatchedStore(rig.store, older.environment()))) {
+            ThrowingCallable resume = () -> second.resume(Bookmark.newestCursor(rig.config(), rig.store));
+            Eventually.until("it stands by", () -> catchThrowable(resume) != null && second.isStandingBy());
+            rig.stopCapture();
+            rig.set("source.exclude_columns", "");
+            rig.install();
+
+            Eventually.until("it has the lease", () -> catchThrowable(resume) == null || !second.isStandingBy());
+            try (Link link = Database.of(rig.config()).connect()) {
+                assertThat(ChoiceHistory.inDatabase(link).present()).isEqualTo(Exclusions.choice(rig.config()));
+            }
+        }
+    }
+
+    @Test
     void aWiderExclusionNeedsNoRevisionUnlessItMissesWhatHasBeenRenamed() throws IOException {
         rig.sql("""
                 CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn; CREATE TABLE drivers AS TABLE users;

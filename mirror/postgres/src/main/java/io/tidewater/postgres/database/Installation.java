@@ -79,8 +79,13 @@ public final class Installation {
      * dropped, so that capture copies every table again.
      */
     public static void install(Link link, ClusterConfig config) {
+        install(link, config, () -> {});
+    }
+
+    private static void install(Link link, ClusterConfig config, Runnable check) {
         inTransaction(link, () -> {
             Ownership.claim(link);
+            check.run();
             boolean logIsWhole = has(link, "settings") ? isIntact(link) : FormerInstallation.hasLoggedAll(link);
             installInTransaction(link, config);
             if (!logIsWhole) {
@@ -95,17 +100,21 @@ public final class Installation {
      * Event triggers that someone has disabled or dropped stay so.
      *
      * @param earlier the choice of tables and columns that the mirror has recorded
+     * @param check may refuse, and runs once nobody else can record settings
      */
-    public static void update(Link link, ClusterConfig config, Attributes earlier) {
+    public static void update(Link link, ClusterConfig config, Attributes earlier, Runnable check) {
         if (!hasEventTriggers(link)) {
             return;
         }
         InstalledSettings.requireMatches(link, config, earlier);
         if (link.test("SELECT obj_description('@mirror@'::regnamespace, 'pg_namespace') = ?", label(link))
                 && isIntact(link)) {
-            inTransaction(link, () -> configure(link, config));
+            inTransaction(link, () -> {
+                check.run();
+                configure(link, config);
+            });
         } else {
-            install(link, config);
+            install(link, config, check);
         }
     }
 
