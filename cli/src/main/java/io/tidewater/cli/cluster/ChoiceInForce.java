@@ -1,19 +1,76 @@
 package io.tidewater.cli.cluster;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterStatus.NodeStatus;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Role;
 import io.tidewater.base.UserError;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.objects.StoreException;
 import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.postgres.Primaries;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Exclusions;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 
 /** Proof that capture leaves out what the file does. PostgreSQL may refuse a command while capture's connections live on. */
 public final class ChoiceInForce {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration STALL = Duration.ofSeconds(20);
 
     private ChoiceInForce() {}
+
+    /**
+     * Waits until capture, wherever it runs, publishes by the file's choice. It waits for as long as what capture reports
+     * keeps changing, and not at all if no capture node is to be seen.
+     *
+     * @param changed whether the database has just had another choice. If not, a store that is away is no failure.
+     */
+    static void await(LocalCluster cluster, boolean changed) {
+        var standstill = new Standstill(Instant.now());
+        try (S3ObjectStore store = S3ObjectStore.open(cluster.config())) {
+            for (boolean first = true; ; first = false) {
+                List<NodeStatus> capture = cluster.status().nodes().stream()
+                        .filter(node -> node.role() == Role.CAPTURE && node.pid() != null)
+                        .toList();
+                if (capture.isEmpty()) {
+                    System.out.println(
+                            "No capture node is seen to run. The file's choice is in force once `tidewater up` has returned.");
+                    return;
+                }
+                if (publishesByChoice(cluster.config(), store).orElse(!changed)) {
+                    return;
+                }
+                if (first) {
+                    System.err.println("Waiting for capture to put the file's choice of tables and columns in force.");
+                }
+                List<String> problems = capture.stream()
+                        .flatMap(node -> node.problems().stream().map(problem -> node.name() + ": " + problem))
+                        .toList();
+                if (standstill.observe(problems, Instant.now()).compareTo(STALL) > 0) {
+                    throw new UserError(
+                            "The database is set up, but the file's choice of tables and columns is not yet in force. Restart any capture node that this folder did not start, and run `tidewater up`, which waits for it. %s"
+                                    .formatted(String.join(" ", problems))
+                                    .strip());
+                }
+                Environment.SYSTEM.sleep(POLL);
+            }
+        }
+    }
+
+    /** Empty if the store does not answer. */
+    private static Optional<Boolean> publishesByChoice(ClusterConfig config, ObjectStore store) {
+        try {
+            return Optional.of(PostgresCaptureNode.publishesByChoice(config, store));
+        } catch (StoreException _) {
+            return Optional.empty();
+        }
+    }
 
     /** If the database does not answer, the mirror's own record must show the file's choice. */
     public static void require(ClusterConfig config) {

@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.apply.ApplyControl;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
@@ -198,7 +199,12 @@ public final class LocalCluster {
             throw new UserError(
                     "%s is already running on %s, started by `tidewater node`.".formatted(name, node.host()));
         }
-        Process process = processes.launch(config, node, acceptDataLoss);
+        return awaitStart(name, processes.launch(config, node, acceptDataLoss));
+    }
+
+    @CanIgnoreReturnValue
+    NodeStatus awaitStart(String name, Process process) {
+        NodeSpec node = config.node(name);
         Instant started = Instant.now();
         while (true) {
             Environment.SYSTEM.sleep(POLL);
@@ -211,8 +217,9 @@ public final class LocalCluster {
     }
 
     /** Starts a node that is down, and does not wait for it. */
-    public void launch(String name) {
-        processes.launch(config, config.node(name), false);
+    @CanIgnoreReturnValue
+    public Process launch(String name) {
+        return processes.launch(config, config.node(name), false);
     }
 
     /** Stops or continues the node's process, if it has one. */

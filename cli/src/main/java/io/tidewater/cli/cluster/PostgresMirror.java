@@ -56,42 +56,26 @@ public final class PostgresMirror {
     public static void reinstall(LocalCluster cluster) {
         ClusterConfig config = cluster.config();
         show(config, Readiness.checkAgain(config));
+        boolean changed;
         try (Link link = Primaries.sole(config).connect()) {
             requireIncludedTables(link, config);
-            List<String> stopped = stopCaptureOfAnotherChoice(link, cluster);
-            try {
+            changed = Exclusions.awaitRestart(link, config)
+                    || !ChoiceHistory.inDatabase(link).present().equals(Exclusions.choice(config));
+            List<String> outdated = changed ? runningCapture(cluster) : List.of();
+            if (!outdated.isEmpty() && Installation.exists(link)) {
+                // No node is stopped that would then refuse to start with the file's exclusions.
+                requireMatches(config, earlier -> InstalledSettings.requireMatches(link, config, earlier));
+            }
+            new CaptureRestart(cluster, outdated).around(() -> {
                 Installation.install(link, config);
                 if (Trace.overrule(link)) {
                     System.out.println(
                             "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
                 }
-            } finally {
-                for (String name : stopped) {
-                    System.out.printf("Restarting %s with the file's choice of tables and columns.%n", name);
-                    cluster.start(name, false);
-                }
-            }
+            });
         }
         System.out.println("Tables and columns that the mirror has withheld stay out, even if they are listed above.");
-    }
-
-    /**
-     * Left running, it would write its own choice back, and the file would then pass for an old one. Returns the names of
-     * the nodes that ran.
-     *
-     * @throws UserError before it stops any, if they would refuse to start with the file's exclusions
-     */
-    private static List<String> stopCaptureOfAnotherChoice(Link link, LocalCluster cluster) {
-        ClusterConfig config = cluster.config();
-        boolean differs = Exclusions.awaitRestart(link, config)
-                || !ChoiceHistory.inDatabase(link).present().equals(Exclusions.choice(config));
-        if (!differs || runningCapture(cluster).isEmpty()) {
-            return List.of();
-        }
-        if (Installation.exists(link)) {
-            requireMatches(config, earlier -> InstalledSettings.requireMatches(link, config, earlier));
-        }
-        return stopCapture(cluster);
+        ChoiceInForce.await(cluster, changed);
     }
 
     private static void show(ClusterConfig config, List<String> plan) {

@@ -11,10 +11,12 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Installation;
 import io.tidewater.postgres.database.LogBound;
 import io.tidewater.postgres.database.OtherMirror;
 import io.tidewater.postgres.database.RecordedChoice;
+import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceCursor;
 import java.io.IOException;
@@ -116,11 +118,23 @@ public final class PostgresCaptureNode implements Node {
 
     /** The choice of tables and columns under which the mirror last published, as far as the store tells. */
     public static Attributes recordedChoice(ClusterConfig config, ObjectStore store) {
-        return Bookmark.newestCursor(config, store)
-                .flatMap(cursor -> new CatalogStore(Environment.SYSTEM, store)
-                        .load(Bookmark.of(cursor).catalog()))
+        return publishedCatalog(config, store)
                 .flatMap(catalog -> RecordedChoice.of(catalog).settings())
                 .orElse(Attributes.NONE);
+    }
+
+    /** Whether the mirror last published with every table described under the choice of these settings. */
+    public static boolean publishesByChoice(ClusterConfig config, ObjectStore store) {
+        Catalog.Stored catalog = publishedCatalog(config, store).orElse(Catalog.Stored.EMPTY);
+        RecordedChoice recorded = RecordedChoice.of(catalog);
+        return recorded.settings().orElse(Attributes.NONE).equals(Exclusions.choice(config))
+                && recorded.isInForce(catalog);
+    }
+
+    private static Optional<Catalog.Stored> publishedCatalog(ClusterConfig config, ObjectStore store) {
+        return Bookmark.newestCursor(config, store)
+                .flatMap(cursor -> new CatalogStore(Environment.SYSTEM, store)
+                        .load(Bookmark.of(cursor).catalog()));
     }
 
     @Override

@@ -30,6 +30,8 @@ public final class Exclusions {
     /** The topic that holds the {@link #lastChoice} under which every table was last described. */
     public static final String IN_FORCE = "choice";
 
+    static final String TRANSACTION = "transaction";
+
     private Exclusions() {}
 
     /** The settings that choose tables and columns, as far as they differ from their defaults. */
@@ -55,7 +57,7 @@ public final class Exclusions {
     /** Names the last change of those settings, if there has been one. */
     public static Attributes lastChoice(Link link) {
         return Attributes.NONE.with(
-                "transaction",
+                TRANSACTION,
                 link.one("SELECT @mirror@.settings() ->> 'chosen_in'", row -> Optional.ofNullable(row.getString(1))));
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.postgres.database;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.tables.Catalog;
@@ -20,6 +21,13 @@ public record RecordedChoice(Optional<Attributes> settings, Optional<String> cha
         return new RecordedChoice(
                 record.get("choice").map(json -> Json.parse(json.getBytes(UTF_8), Attributes.class)),
                 record.get("chosen_in"));
+    }
+
+    /** Whether every table of the catalog has been described since this change. */
+    public boolean isInForce(Catalog.Stored catalog) {
+        return change.map(
+                        json -> Json.parse(json.getBytes(UTF_8), JsonNode.class).textValue())
+                .equals(catalog.database().topic(Exclusions.IN_FORCE).get(Exclusions.TRANSACTION));
     }
 
     public boolean differsFrom(ClusterConfig config) {

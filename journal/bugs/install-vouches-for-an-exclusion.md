@@ -1,0 +1,13 @@
+# `postgres install` succeeded though its exclusion was not in force
+
+**Found by** a tester (a model) who read the command.
+
+**How it showed.** A transaction with DDL was open. `install` with a new exclusion restarted capture and exited 0 after 23 s, and `live` served a value that was written after that.
+
+**Cause.** It waited 20 s for the restarted node and ignored the outcome. For a node that ran elsewhere it did not wait at all.
+
+**Fix.** While any capture node runs, `install` waits until the mirror's own record shows every table described under the file's choice (`ChoiceInForce`). It exits 1 once capture's reports have stood still for 20 s. If no node runs, it says that the choice waits for `up`.
+
+**Test.** `InstallIT.failsWhileItsExclusionIsNotInForce`.
+
+**Cost.** With a new choice, `install` also waits for capture's backlog, or for a new copy of everything.
