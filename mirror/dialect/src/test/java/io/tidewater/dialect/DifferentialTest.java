@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares translations, run by DuckDB, with a real PostgreSQL on the same rows. */
@@ -348,6 +349,18 @@ class DifferentialTest {
                 FROM pairs p ORDER BY id""".formatted("SELECT e FROM (%s) s(e) WHERE e <> p.id + 1000".formatted(rows)));
 
         assertThat(mirror.answer(query, ZoneOffset.UTC)).isEqualTo(Answer.of(postgres, query));
+    }
+
+    static List<Probe> sequences() {
+        return Corpus.queries("sequences");
+    }
+
+    @ParameterizedTest
+    @MethodSource("sequences")
+    void aSetKeepsItsOrderWhereThatShows(Probe query) {
+        assertThat(mirror.answer(query, ZoneOffset.UTC))
+                .isInstanceOf(Answer.Table.class)
+                .isEqualTo(Answer.of(postgres, query));
     }
 
     @Test

@@ -344,7 +344,8 @@ final class ExpressionAnalyzer {
         Expr element = input.names().columns().getFirst().value();
         Expr elements = functions
                 .resolve("array_agg", List.of(element))
-                .build(Aggregate.Clauses.NONE.ordered(input.knownOrder().keys()));
+                .build(Aggregate.Clauses.NONE.ordered(
+                        input.knownOrder().asUsual().keys()));
         var aggregation = new Aggregation(functions, input, List.of(List.of()));
         Expr array = Choices.coalesce(
                 functions, List.of(aggregation.rewrite(elements), new Expr.Constant(List.of(), elements.type())));

@@ -5,7 +5,6 @@ import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
-import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -74,13 +73,7 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
     /** A series alone keeps its order without a sort, which would have to wait for its end. */
     private static boolean streamsSeries(Plan plan) {
         return plan instanceof Plan.Series
-                || (plan instanceof Plan.Select step
-                        && step.expressions().stream()
-                                .noneMatch(value -> value.contains(part -> part instanceof Expr.Subquery
-                                        || part instanceof Aggregate
-                                        || part.isCallOf(Core.IN)))
-                        && !step.isCorrelated()
-                        && streamsSeries(step.from()));
+                || (plan instanceof Plan.Select step && step.keepsOrder() && streamsSeries(step.from()));
     }
 
     Rows arranged(Plan.Arrangement arrangement) {

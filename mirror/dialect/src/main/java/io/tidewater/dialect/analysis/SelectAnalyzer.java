@@ -48,6 +48,7 @@ final class SelectAnalyzer {
     private List<NamedValue> columns = List.of();
     private List<SortKey> order = List.of();
     private List<Expr> distinctOn = List.of();
+    private Sequence afterWindows = Sequence.NONE;
 
     /** Whether PostgreSQL plans this query by itself. Otherwise it pulls its constants up into the query that reads it. */
     private boolean staysApart;
@@ -93,14 +94,19 @@ final class SelectAnalyzer {
                 || aggregatesInWindows(select, expressions)
                 || needed().anyMatch(Aggregation::isNeededBy)) {
             if (!from.sequence().keys().isEmpty()) {
-                rewrite(from.sequence()::inAggregates);
-                having = from.sequence().inAggregates(having);
-                lifted.replaceAll((_, aggregate) -> from.sequence().inAggregates(aggregate));
+                Sequence usual = from.sequence().asUsual();
+                rewrite(usual::inAggregates);
+                having = usual.inAggregates(having);
+                lifted.replaceAll((_, aggregate) -> usual.inAggregates(aggregate));
             }
             group(sets, having);
             staysApart = true;
-        } else if (!from.knownOrder().keys().isEmpty()) {
-            rewrite(from.knownOrder()::inWindows);
+        } else if (isWindowed()) {
+            Sequence known = from.knownOrder();
+            afterWindows = known.afterWindows(needed());
+            if (!known.keys().isEmpty()) {
+                rewrite(known.asUsual()::inWindows);
+            }
         }
 
         staysApart |= select.distinct() || expressions.folder.sawSetOrWindow() || !distinctOn.isEmpty();
@@ -108,6 +114,7 @@ final class SelectAnalyzer {
             var folds = new WindowFolds(functions, from, where, needed().toList());
             rewrite(folds::rewrite);
             from = folds.rows();
+            afterWindows = Sequence.NONE;
             where = List.of();
         }
         if (select.distinct()) {
@@ -256,6 +263,7 @@ final class SelectAnalyzer {
         var groups = new Input(aggregation.plan(where), FromNamespace.EMPTY);
         from = forSubqueries.isEmpty() ? groups : groups.beside(List.of(), forSubqueries);
         where = kept;
+        afterWindows = Sequence.NONE;
     }
 
     private void expandThenGroup(List<List<Expr>> sets, Expr having) {
@@ -293,8 +301,9 @@ final class SelectAnalyzer {
         from = new Rows(
                         Plan.Select.of(from.plan(), where, List.of()),
                         needed.stream().map(value -> new NamedValue("", value)).toList(),
-                        from.knownOrder())
+                        afterWindows.keys().isEmpty() ? from.knownOrder() : afterWindows)
                 .asInput(functions);
+        afterWindows = afterWindows.keys().isEmpty() ? Sequence.NONE : from.sequence();
         where = List.of();
         List<Expr> computed =
                 from.names().columns().stream().map(NamedValue::value).toList();
@@ -316,7 +325,7 @@ final class SelectAnalyzer {
                     .map(column -> column.refolded(_ -> Folding.NEVER))
                     .toList();
         }
-        boolean windowed = needed().anyMatch(value -> value.contains(Aggregate.class::isInstance));
+        boolean windowed = isWindowed();
         if (needed().anyMatch(value -> Core.returnsSet(value) || Choices.isVolatile(value))
                 || (windowed && !distinctOn.isEmpty())) {
             compute();
@@ -338,8 +347,12 @@ final class SelectAnalyzer {
         var rows = new Rows(
                 new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement),
                 columns,
-                keys.isEmpty() && !windowed ? from.sequence() : Sequence.NONE);
+                !keys.isEmpty() ? Sequence.NONE : windowed ? afterWindows : from.sequence());
         return arrangement.isCut() || !distinctOn.isEmpty() ? Limits.runnable(functions, rows.forCut()) : rows;
+    }
+
+    private boolean isWindowed() {
+        return needed().anyMatch(value -> value.contains(Aggregate.class::isInstance));
     }
 
     /** PostgreSQL would pick its rows first, and expand them afterward. */

@@ -1,7 +1,9 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
@@ -52,6 +54,29 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
         return new Sequence(SortKey.map(tables, change), SortKey.map(keys, change), whole);
     }
 
+    /** For aggregates and windows. See {@link SortKey#usual}. */
+    Sequence asUsual() {
+        return new Sequence(tables, keys.stream().map(SortKey::asUsual).toList(), whole);
+    }
+
+    /** Of these rows once the windows among the values have sorted them. PostgreSQL sorts for the first one last. */
+    Sequence afterWindows(Stream<Expr> values) {
+        List<SortKey> sorted = values.flatMap(value -> value.parts().stream())
+                .flatMap(part -> Stream.ofNullable(
+                        part instanceof Aggregate call ? call.clauses().window() : null))
+                .map(window -> concat(
+                        window.partition().stream().map(SortKey::ascending).toList(), window.order()))
+                .filter(order -> !order.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+        boolean repeatable = sorted.stream()
+                .map(SortKey::value)
+                .noneMatch(key -> Choices.isVolatile(key)
+                        || Core.returnsSet(key)
+                        || key.contains(Expr.Subquery.class::isInstance));
+        return keys.isEmpty() || !repeatable ? NONE : new Sequence(List.of(), after(sorted), false);
+    }
+
     /** An order whose ties this breaks. */
     public List<SortKey> after(List<SortKey> order) {
         return concat(order, keys);
@@ -62,11 +87,11 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
     }
 
     /** Gives this order to the aggregates that collect values and have none. */
-    Expr inAggregates(Expr value) {
+    public Expr inAggregates(Expr value) {
         if (value instanceof Aggregate call && !call.isWindowed()) {
             boolean unordered = COLLECTING.contains(call.function())
                     && call.clauses().order().isEmpty();
-            return unordered ? with(call, call.clauses().ordered(keys)) : call;
+            return unordered ? call.ordered(keys) : call;
         }
         return value.map(this::inAggregates);
     }
@@ -89,9 +114,5 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
         }
         var ordered = new Aggregate.Window(window.partition(), after(window.order()), frame, window.offsets());
         return call.over(ordered);
-    }
-
-    private static Expr with(Aggregate call, Aggregate.Clauses clauses) {
-        return new Aggregate(call.function(), call.type(), call.arguments(), clauses);
     }
 }

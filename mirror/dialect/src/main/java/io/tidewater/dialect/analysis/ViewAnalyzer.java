@@ -145,8 +145,10 @@ final class ViewAnalyzer {
     private Input fenced(Input rows) {
         var offset = new Plan.Arrangement(
                 List.of(), rows.order(), Expr.nothing(SqlType.INT8), new Expr.Constant(0L, SqlType.INT8));
-        return Rows.of(rows.plan(), List.of(), rows.names().columns())
-                .arranged(offset)
+        return new Rows(
+                        Plan.Select.of(rows.plan(), List.of(), List.of()).arranged(offset),
+                        rows.names().columns(),
+                        rows.sequence())
                 .asInput(analysis.functions);
     }
 

@@ -43,6 +43,19 @@ public record Aggregate(String function, SqlType type, List<Expr> arguments, Cla
                 function, type, arguments, new Clauses(clauses.distinct, clauses.order, clauses.filter, window));
     }
 
+    /** That of its window, if it has one. */
+    public List<SortKey> order() {
+        return clauses.window == null ? clauses.order : clauses.window.order;
+    }
+
+    /** With another {@link #order}. */
+    public Aggregate ordered(List<SortKey> keys) {
+        Window window = clauses.window;
+        return window == null
+                ? new Aggregate(function, type, arguments, clauses.ordered(keys))
+                : over(new Window(window.partition, keys, window.frame, window.offsets));
+    }
+
     public boolean isWindowed() {
         return clauses.window != null;
     }

@@ -193,6 +193,9 @@ public sealed interface Plan {
     record Select(
             List<CommonTable> with, Plan from, List<Expr> where, List<Projection> outputs, Arrangement arrangement)
             implements Plan {
+        /** Up to this many operands, the engine tests an IN by comparisons. */
+        private static final int SHORT_LIST = 5;
+
         public static Select of(Plan from, List<Expr> where, List<Projection> outputs) {
             return new Select(List.of(), from, where, outputs, Arrangement.NONE);
         }
@@ -203,6 +206,16 @@ public sealed interface Plan {
                     || (from instanceof Grouping grouping && grouping.sets().equals(List.of(List.of())));
             return Objects.equals(arrangement.limit().constant(), 1L)
                     || (oneInput && outputs.stream().map(Projection::value).noneMatch(Core::returnsSet));
+        }
+
+        /** Whether the engine passes its rows on as they come. It makes joins of subqueries and long lists. */
+        public boolean keepsOrder() {
+            return !isCorrelated()
+                    && expressions().stream()
+                            .noneMatch(value -> value.contains(part -> part instanceof Expr.Subquery
+                                    || part instanceof Aggregate
+                                    || (part.isCallOf(Core.IN)
+                                            && part.children().size() > SHORT_LIST)));
         }
 
         public Select arranged(Arrangement other) {

@@ -48,20 +48,51 @@ record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
         }
     }
 
-    /** The engine mixes the arms when it flattens a correlated limit, and numbers all rows anyway. */
+    /**
+     * Sorts where the usual order shows and the engine would lose it. It always does when it flattens a correlated limit, for
+     * which it numbers all rows anyway.
+     */
     static Plan.Select inTurn(Plan.Select select, boolean withinCorrelated, Tables tables) {
         Plan.Arrangement cut = select.arrangement();
-        if (withinCorrelated) {
-            select = placed(select, tables);
-        }
-        if (!cut.isCut() || !cut.order().isEmpty() || select.outputs().isEmpty() || !select.isCorrelated()) {
+        boolean sorts = cut.order().isEmpty()
+                && !select.outputs().isEmpty()
+                && ((cut.isCut() && select.isCorrelated()) || Shuffles.decideRowsOf(select));
+        select = placed(select, withinCorrelated, tables);
+        if (!sorts) {
             return select;
         }
         Arms arms = of(select.from(), tables);
-        return arms.order.isEmpty()
-                ? select
-                : select.reading(arms.rows)
-                        .arranged(new Plan.Arrangement(cut.distinctOn(), arms.orderOf(cut), cut.limit(), cut.offset()));
+        return select.reading(arms.rows)
+                .arranged(new Plan.Arrangement(cut.distinctOn(), arms.orderOf(cut), cut.limit(), cut.offset()));
+    }
+
+    /** With aggregates that take the sets of one arm before those of the next. */
+    static Plan.Grouping inTurn(Plan.Grouping grouping, Tables tables) {
+        if (!needsArms(grouping.aggregates(), grouping.from())) {
+            return grouping;
+        }
+        Arms from = of(grouping.from(), tables);
+        if (from.order.isEmpty()) {
+            return grouping;
+        }
+        List<Projection> aggregates = grouping.aggregates().stream()
+                .map(each ->
+                        new Projection(each.slot(), Sequence.by(from.order).inAggregates(from.nested(each.value()))))
+                .toList();
+        return aggregates.equals(grouping.aggregates())
+                ? grouping
+                : new Plan.Grouping(from.rows, grouping.where(), grouping.keys(), grouping.sets(), aggregates);
+    }
+
+    /** Whether aggregates or windows among the values could meet the rows of sets. */
+    private static boolean needsArms(List<Projection> values, Plan from) {
+        List<Aggregate> calls = values.stream()
+                .flatMap(each -> each.value().parts().stream())
+                .filter(Aggregate.class::isInstance)
+                .map(Aggregate.class::cast)
+                .toList();
+        return calls.stream().flatMap(call -> call.order().stream()).anyMatch(SortKey::usual)
+                || (!calls.isEmpty() && Shuffles.happenIn(from));
     }
 
     /** A correlated limit that is no constant becomes a test of such a number. */
@@ -70,9 +101,11 @@ record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
                 part -> part instanceof Aggregate call && call.function().equals("row_number"));
     }
 
-    /** With row numbers that follow the arms. */
-    static Plan.Select placed(Plan.Select select, Tables tables) {
-        if (select.outputs().stream().map(Projection::value).noneMatch(Arms::hasPlace)) {
+    /** With windows that follow the arms. */
+    static Plan.Select placed(Plan.Select select, boolean withinCorrelated, Tables tables) {
+        boolean numbers = withinCorrelated
+                && select.outputs().stream().map(Projection::value).anyMatch(Arms::hasPlace);
+        if (!numbers && !needsArms(select.outputs(), select.from())) {
             return select;
         }
         Arms from = of(select.from(), tables);
@@ -89,12 +122,24 @@ record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
     }
 
     private Expr placing(Expr value, boolean replaces) {
-        if (!hasPlace(value)) {
+        if (!value.contains(Aggregate.class::isInstance)) {
             return value;
         }
-        return replaces && value instanceof Aggregate
+        return replaces && hasPlace(value) && value instanceof Aggregate
                 ? Aggregate.numbering("row_number", order)
-                : Sequence.by(order).inWindows(value);
+                : Sequence.by(order).inWindows(nested(value));
+    }
+
+    /** Puts the arms in their places among the usual keys of aggregates and windows. */
+    private Expr nested(Expr value) {
+        if (!(value instanceof Aggregate call)) {
+            return value.contains(Aggregate.class::isInstance) ? value.map(this::nested) : value;
+        }
+        List<SortKey> own = call.order().stream().takeWhile(key -> !key.usual()).toList();
+        List<SortKey> usual = call.order().subList(own.size(), call.order().size());
+        return usual.isEmpty()
+                ? call
+                : call.ordered(orderOf(Plan.Arrangement.ordered(own).usually(usual)));
     }
 
     /** The whole order of a select from these rows: its own, and then its usual one with the arms in their places. */

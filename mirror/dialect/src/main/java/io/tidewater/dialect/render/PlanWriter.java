@@ -173,13 +173,13 @@ public final class PlanWriter {
                         .flatMap(recursion -> stopping(select, recursion))
                         .orElseGet(() -> select(Partitions.keptApart(
                                 commonTables.isInCopy()
-                                        ? Ties.broken(Arms.placed(select, arms), arms)
+                                        ? Ties.broken(Arms.placed(select, true, arms), arms)
                                         : Arms.inTurn(select, outerValues.isWithinCorrelated(), arms))));
             case Plan.Grouping grouping ->
-                commonTables.deeper(
-                        grouping,
-                        outerValues.isWithinCorrelated(),
-                        () -> withTotals(commonTables.isInCopy() ? Ties.broken(grouping, arms) : grouping));
+                commonTables.deeper(grouping, outerValues.isWithinCorrelated(), () -> {
+                    Plan.Grouping inTurn = Arms.inTurn(grouping, arms);
+                    return withTotals(commonTables.isInCopy() ? Ties.broken(inTurn, arms) : inTurn);
+                });
             case Plan.Combination combination -> combination(combination);
             case Plan.Values values -> values(values);
             case Plan.Reference reference -> reference(reference);
@@ -239,7 +239,7 @@ public final class PlanWriter {
         String rounds = commonTables.rounds(
                 recursion,
                 outputs.stream().distinct().toList(),
-                () -> select(select.arranged(arrangement.uncut())) + enough);
+                () -> select(select.arranged(arrangement.sorted().uncut())) + enough);
         return "SELECT " + (outputs.isEmpty() ? "1" : names(outputs)) + promptly("answer IS NOT NULL", rounds)
                 + cut(arrangement);
     }

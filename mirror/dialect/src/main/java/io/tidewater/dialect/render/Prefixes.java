@@ -52,12 +52,11 @@ public final class Prefixes {
         var all = new Plan.Reference(recursion, fresh(recursion.plan().slots()));
         Plan.Select cut = Plan.Select.of(all, List.of(), copies(all.slots()))
                 .arranged(new Plan.Arrangement(List.of(), List.of(), length, Plan.Arrangement.NONE.offset()));
-        Plan.Select numbered =
-                beside(cut, first ? total("count", Core.TRUE) : Aggregate.numbering("row_number", List.of()));
+        Plan.Select numbered = beside(cut, Aggregate.numbering("row_number", List.of()));
+        Plan.Select counted = beside(numbered, total("count", Core.TRUE));
+        List<Slot> shown = counted.slots().subList(0, numbered.slots().size());
         this.prefix = new CommonTable(
-                first
-                        ? Plan.Select.of(numbered, unless(numbered.slots().getLast(), length), copies(numbered.slots()))
-                        : numbered);
+                first ? Plan.Select.of(counted, unless(counted.slots().getLast(), length), copies(shown)) : numbered);
     }
 
     /** Whether an attempt has failed only because its prefix was too short. */
@@ -99,26 +98,38 @@ public final class Prefixes {
     Plan.Select rewrite(Plan.Select query) {
         List<Slot> numbers = new ArrayList<>();
         Plan from = reading(query.from(), numbers);
+        Plan.Arrangement cut = query.arrangement();
+        List<SortKey> keys = Stream.concat(numbers.stream().map(SortKey::ascending), cut.usual().stream())
+                .toList();
         if (first) {
-            return new Plan.Select(List.of(), from, query.where(), query.outputs(), query.arrangement());
+            return new Plan.Select(
+                    List.of(),
+                    from,
+                    query.where(),
+                    query.outputs(),
+                    cut.usual().isEmpty() ? cut : cut.usually(keys).sorted());
         }
-        List<Expr> values = Stream.concat(query.outputs().stream().map(Projection::value), numbers.stream())
+        List<Expr> values = Stream.concat(
+                        query.outputs().stream().map(Projection::value),
+                        keys.stream().map(SortKey::value))
                 .toList();
         Plan.Select answers = Plan.Select.of(
                 from, query.where(), values.stream().map(Projection::of).toList());
         int width = query.outputs().size();
         var both = new Plan.Combination(Query.SetOperator.UNION, true, answers, end(answers.slots(), width));
-        Plan.Arrangement cut = query.arrangement();
         Plan.Select wanted = Plan.Select.of(both, List.of(), copies(both.slots()))
                 .arranged(new Plan.Arrangement(
                         List.of(),
-                        order(both.slots().subList(width, values.size())),
+                        order(keys, both.slots().subList(width, values.size())),
                         Rounds.enough(cut),
                         Plan.Arrangement.NONE.offset()));
         Plan.Select checked = beside(wanted, total("max", wanted.slots().get(width)));
         return Plan.Select.of(checked, unless(checked.slots().getLast(), LAST), filling(query.slots(), checked.slots()))
                 .arranged(new Plan.Arrangement(
-                        List.of(), order(checked.slots().subList(width, values.size())), cut.limit(), cut.offset()));
+                        List.of(),
+                        order(keys, checked.slots().subList(width, values.size())),
+                        cut.limit(),
+                        cut.offset()));
     }
 
     /** A row that sorts after all answers, if the recursion may go on. */
@@ -130,7 +141,7 @@ public final class Prefixes {
                 IntStream.range(0, slots.size())
                         .mapToObj(i -> new Projection(
                                 slots.get(i),
-                                i < width ? Expr.nothing(slots.get(i).type()) : LAST))
+                                i == width ? LAST : Expr.nothing(slots.get(i).type())))
                         .toList());
     }
 
@@ -203,8 +214,10 @@ public final class Prefixes {
         return copies(slots).stream().map(Projection::slot).toList();
     }
 
-    private static List<SortKey> order(List<Slot> numbers) {
-        return numbers.stream().map(SortKey::ascending).toList();
+    private static List<SortKey> order(List<SortKey> keys, List<Slot> holding) {
+        return IntStream.range(0, keys.size())
+                .mapToObj(i -> keys.get(i).with(holding.get(i)))
+                .toList();
     }
 
     private static Expr number(long value) {

@@ -144,7 +144,11 @@ public final class ShapedParts {
         List<Plan.Projection> outputs = projections(select.outputs());
         Plan.Arrangement old = select.arrangement();
         var arrangement = new Plan.Arrangement(
-                all(old.distinctOn()), SortKey.map(old.order(), this::one), one(old.limit()), one(old.offset()));
+                all(old.distinctOn()),
+                SortKey.map(old.order(), this::one),
+                one(old.limit()),
+                one(old.offset()),
+                SortKey.map(old.usual(), this::one));
         // By now it is known which of its common tables anything but a part reads.
         List<CommonTable> with = select.with().stream()
                 .flatMap(table -> Stream.ofNullable(commonTables.get(table)))

@@ -1,0 +1,69 @@
+-- Queries that lean on the order of a set's rows. Each must give PostgreSQL's rows, in its order.
+
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 OFFSET 1
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 OFFSET 1 FETCH FIRST 2 ROWS ONLY
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT (SELECT 2)
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 ORDER BY p.id LIMIT 1
+SELECT p.id, e FROM pairs p, unnest(ARRAY[9, p.id, 4]) e LIMIT 5
+SELECT e FROM pairs p CROSS JOIN LATERAL unnest(ARRAY[9, p.id, 4]) e WHERE p.id = 2 LIMIT 1
+SELECT e FROM pairs p LEFT JOIN LATERAL unnest(ARRAY[9, p.id, 4]) e ON e > 2 WHERE p.id = 2 LIMIT 1
+SELECT e, n FROM pairs p, unnest(ARRAY[9, p.id, 4]) WITH ORDINALITY u(e, n) WHERE p.id = 2 LIMIT 2
+SELECT e FROM pairs p, LATERAL (SELECT unnest(ARRAY[9, p.id, 4])) s(e) WHERE p.id = 2 LIMIT 1
+SELECT e FROM pairs p, LATERAL (VALUES (9), (p.id), (4)) s(e) WHERE p.id = 2 LIMIT 1
+SELECT e FROM pairs p, LATERAL (SELECT id FROM pairs q WHERE q.id > p.id ORDER BY id DESC LIMIT 3) s(e) WHERE p.id = 2 LIMIT 1
+SELECT e FROM pairs p, generate_series(p.id, 9) e WHERE p.id = 2 LIMIT 2
+SELECT e FROM pairs p, string_to_table('z,' || p.id || ',b', ',') e WHERE p.id = 2 LIMIT 1
+SELECT e FROM pairs p, regexp_split_to_table('z,' || p.id || ',b', ',') e WHERE p.id = 2 LIMIT 1
+SELECT e FROM pairs p, jsonb_array_elements(jsonb_build_array(9, p.id, 4)) e WHERE p.id = 2 LIMIT 1
+SELECT key FROM pairs p, json_each(json_build_object('z', p.id, 'a', 1, 'm', 2)) WHERE p.id = 2 LIMIT 1
+SELECT x FROM pairs p, jsonb_to_recordset(jsonb_build_array(jsonb_build_object('x', p.id), '{"x": 0}'::jsonb)) r(x int) WHERE p.id = 2 LIMIT 1
+SELECT e, f FROM pairs p, unnest(ARRAY[9, p.id]) e, unnest(ARRAY[e, 0, 1]) f WHERE p.id = 2 LIMIT 4
+SELECT e, unnest(ARRAY[e, 0]) FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 3
+SELECT e, (SELECT count(*) FROM pairs WHERE id < e) FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 2
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 AND e IN (SELECT id FROM orders) LIMIT 1
+SELECT e FROM (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2) s LIMIT 1
+SELECT e FROM (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 OFFSET 0) s LIMIT 1
+SELECT e FROM (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 3) s OFFSET 1
+SELECT e FROM (SELECT unnest(ARRAY[9, id, 4]) AS e FROM pairs WHERE id = 2) s WHERE EXISTS (SELECT FROM orders WHERE id > e) LIMIT 1
+WITH w AS (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2) SELECT e FROM w LIMIT 1
+WITH w AS MATERIALIZED (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2) SELECT e, (SELECT count(*) FROM w) FROM w LIMIT 1
+SELECT (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1), nullif((SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1), -7)
+SELECT (SELECT e FROM pairs p, unnest(ARRAY[9, p.id, 4]) e WHERE p.id = q.id LIMIT 1) FROM pairs q ORDER BY id
+SELECT (SELECT e FROM pairs p, unnest(ARRAY[9, p.id, 4]) e WHERE p.id = q.id LIMIT 1 OFFSET q.id % 3) FROM pairs q ORDER BY id
+SELECT (SELECT unnest(ARRAY[9, p.id, 4]) FROM pairs p WHERE p.id = q.id LIMIT 1 OFFSET 2) FROM pairs q ORDER BY id
+SELECT e FROM pairs q, LATERAL (SELECT e FROM pairs p, unnest(ARRAY[9, p.id, 4]) e WHERE p.id = q.id LIMIT 2) s ORDER BY q.id, e
+SELECT * FROM (SELECT DISTINCT ON (p.id) p.id, e FROM pairs p, unnest(ARRAY[9, p.id, 4]) e) s ORDER BY id
+SELECT DISTINCT ON (p.id) p.id, e FROM pairs p, unnest(ARRAY[9, p.id, 4]) e WHERE p.id < 3 ORDER BY p.id
+SELECT array_agg(e), string_agg(e::text, ','), json_agg(e) FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2
+SELECT array_agg(e), string_agg(e::text, ',') FROM (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 2) s
+SELECT ARRAY(SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2), ARRAY(SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 2)
+SELECT e, count(*) OVER () FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1
+SELECT e, count(*) OVER (PARTITION BY p.id) FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1
+SELECT e, rank() OVER (ORDER BY p.id) FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1
+SELECT e, row_number() OVER (ORDER BY e DESC) FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 2
+SELECT e, row_number() OVER () FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 2
+SELECT e, sum(e::float8) OVER () FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 LIMIT 1
+SELECT e, count(*) OVER () FROM unnest(ARRAY[9, 2, 4]) e, LATERAL unnest(ARRAY[e]) f LIMIT 1
+SELECT array_agg(e) FROM (SELECT e, count(*) OVER () AS n FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2) s WHERE n > 0
+SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 UNION ALL SELECT 0 LIMIT 1
+SELECT array_agg(e) FROM (SELECT e FROM products p, unnest(p.sizes || ARRAY[7, 3, 5]) e WHERE p.id = 2 UNION ALL SELECT 0) s
+SELECT e FROM (SELECT ARRAY[9, max(id), 4] FROM pairs) s(list), unnest(list) e LIMIT 1
+SELECT e FROM (SELECT ARRAY[9, 2, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e LIMIT 4
+SELECT array_agg(e), ARRAY(SELECT e FROM (SELECT ARRAY[9, 2, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e) FROM (SELECT ARRAY[9, 2, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e
+SELECT e, row_number() OVER (), lag(e) OVER () FROM (SELECT ARRAY[9, 2, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e ORDER BY e
+SELECT q.id, e, n FROM pairs q, LATERAL (SELECT e, row_number() OVER () FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e) s(e, n) ORDER BY 1, 3
+SELECT q.id, e, n FROM pairs q, LATERAL (SELECT e, row_number() OVER () FROM (SELECT unnest(list) FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list)) t(e)) s(e, n) ORDER BY 1, 3
+SELECT q.id, e, n FROM pairs q, LATERAL (SELECT e, lead(e) OVER () FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e) s(e, n) ORDER BY 1, 2, 3
+SELECT q.id, e, n FROM pairs q, LATERAL (SELECT e, row_number() OVER (ORDER BY e > 0) FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e) s(e, n) ORDER BY 1, 3
+SELECT v, nullif(v, -7) FROM pairs q, LATERAL (SELECT 100 * row_number() OVER () + e FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e LIMIT 1 OFFSET 1) s(v) ORDER BY id
+SELECT nullif((SELECT 100 * row_number() OVER () + e FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e LIMIT 1 OFFSET least(q.id, 1)), -7) FROM pairs q ORDER BY id
+SELECT nullif((SELECT sum(e * n) FROM (SELECT e, row_number() OVER () FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e) s(e, n)), -7) FROM pairs q ORDER BY id
+SELECT (SELECT array_agg(e) FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e), nullif((SELECT string_agg(e::text, ',') FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e), '') FROM pairs q ORDER BY id
+SELECT ARRAY(SELECT e FROM (SELECT ARRAY[9, q.id, 4] UNION ALL SELECT ARRAY[-5, -4]) u(list), unnest(list) e) FROM pairs q ORDER BY id
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5) SELECT n, e FROM r, unnest(ARRAY[9, n, 4]) e LIMIT 4
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5) SELECT n, e FROM r, unnest(ARRAY[9, n, 4]) e WHERE n = 3 LIMIT 1
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELECT n, e FROM r, unnest(ARRAY[9, n, 4]) e WHERE n > 1500 LIMIT 4
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, e FROM r, unnest(ARRAY[9, n, 4]) e LIMIT 4
+SELECT DISTINCT e, count(*) OVER () FROM pairs p, unnest(ARRAY[9, p.id, 4]) e ORDER BY e FETCH FIRST 2 ROWS WITH TIES
+SELECT e, count(*) OVER (PARTITION BY 2 ORDER BY 1), unnest(ARRAY[1, 0]) FROM pairs p, unnest(ARRAY[9, p.id, 4]) e WHERE p.id = 2 LIMIT 3
