@@ -12,6 +12,6 @@
 
 **A tester (a model) who read this fix** found that `min` and `max` took the new order too, where PostgreSQL has only those of arrays. They use the array's key again (`DifferentialTest.theExtremesOfOidvectorsAreThoseOfArrays`).
 
-**Open.** A cast to `oid[]` starts at 1 here and at 0 in PostgreSQL, so it compares otherwise with other arrays. Arrays here have no lower bound of their own, and clients' catalog queries use this cast, so it cannot be refused. `RareFormsIT.anOidvectorAsAnArrayStartsAtZero` is marked as a known bug.
+**Left at the time.** A cast to `oid[]` compared otherwise than in PostgreSQL. That is [mended](array-from-a-vector.md).
 
 **A new tester (a model) tried the code at `94f2e61d`.** The first case passes; 47 stored expressions under a writer's odd settings on 15 and 18, and 29 virtual ones on 18, were right or refused. A stored `ltree::text` is now refused needlessly, and `max(oidvector)` differs from the source's. Existing cases only gained lines.

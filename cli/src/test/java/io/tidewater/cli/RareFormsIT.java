@@ -710,9 +710,9 @@ class RareFormsIT {
     }
 
     @Test
-    @KnownBug(value = "An array has no lower bound of its own", failsWith = "::oid[] =")
     void anOidvectorAsAnArrayStartsAtZero() throws SQLException {
-        assertSame("SELECT '10'::oidvector::oid[] = '{10}'");
+        assertSame("SELECT '10 2'::oidvector::oid[], ('10 2'::oidvector::oid[])[0]");
+        assertRefused("SELECT '10'::oidvector::oid[] = '{10}'");
     }
 
     @Test

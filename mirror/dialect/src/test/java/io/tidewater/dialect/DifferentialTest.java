@@ -363,6 +363,44 @@ class DifferentialTest {
                 .isEqualTo(Answer.of(postgres, query));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a, a::text, pg_typeof(a)::text, v::text[], v::numeric(5, 1)[], CASE WHEN id > 1 THEN a END",
+                "a[0], a[0:0], array_lower(a, 1), a = v::int2[], a @> '{7}', array_position(a, 7::int2)",
+                "array_remove(a, 7::int2), array_replace(v, 7::int2, 1::int2)",
+                "'10'::oidvector::oid[] < '9 1'::oidvector::oid[], array_dims(''::oidvector), ''::oidvector::oid[]",
+                "unnest(either), cardinality(either), 7 = ANY (either), either @> '{7}', array_to_string(a || a, ',')"
+            })
+    void anArrayFromAVectorStartsAtZero(String values) {
+        var query = ofVectors(values);
+
+        assertThat(mirror.answer(query, ZoneOffset.UTC))
+                .isInstanceOf(Answer.Table.class)
+                .isEqualTo(Answer.of(postgres, query));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"a = '{1,7}'", "a < ARRAY[1::int2]", "a IN ('{1,7}', '{2}')", "either", "either[1]", "a || a"})
+    void anArrayThatMayStartAtZeroOrOneIsRefusedWhereThatShows(String value) {
+        assertThat(mirror.answer(ofVectors(value), ZoneOffset.UTC))
+                .isInstanceOfSatisfying(
+                        Answer.Failure.class,
+                        failure -> assertThat(failure.sqlState()).isEqualTo("0A000"));
+    }
+
+    private static Probe ofVectors(String values) {
+        return Probe.of("""
+                SELECT %s FROM (SELECT id, v, v::int2[] AS a, coalesce(nullif(ARRAY[id::int2], '{1}'), v::int2[]) AS either
+                  FROM (SELECT id, (id || ' 7')::int2vector AS v FROM pairs) s) s ORDER BY id, 1""".formatted(values));
+    }
+
+    @Test
+    void aLaterByteOfANameIsRefused() {
+        assertThat(DuckDbMirror.typeOrState("SELECT ('ab'::name)[1]")).isEqualTo("0A000");
+    }
+
     @Test
     void theExtremesOfOidvectorsAreThoseOfArrays() {
         var query = Probe.of(

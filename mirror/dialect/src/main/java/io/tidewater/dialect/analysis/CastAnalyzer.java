@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.function.ArrayFunctions;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.Rivals;
@@ -76,7 +77,9 @@ final class CastAnalyzer {
                 : cast(cast.value(), type.array());
         return name.modifiers().isEmpty()
                 ? array
-                : Expr.Each.of(array, element -> Casts.toExactly(functions, modified(element, name), type));
+                : ArrayFunctions.startingAs(
+                        array,
+                        Expr.Each.of(array, element -> Casts.toExactly(functions, modified(element, name), type)));
     }
 
     private Expr cast(Node value, SqlType type) {

@@ -378,6 +378,8 @@ final class ExpressionAnalyzer {
         } else if (container.type().is(Kind.NAME) && Expr.integer(0).equals(index)) {
             // A name is an array of bytes, and pg_dump looks at the first.
             return functions.inline("$1::text::\"char\"", List.of(container));
+        } else if (container.type().is(Kind.NAME)) {
+            throw PgException.unsupported("a subscript of a name other than 0");
         } else if (subscript.array() instanceof Node.Subscript
                 && !container.type().is(Kind.ARRAY)) {
             throw PgException.unsupported("an array of several dimensions");

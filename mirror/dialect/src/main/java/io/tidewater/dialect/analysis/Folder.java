@@ -269,7 +269,7 @@ final class Folder {
             if (array.isNull() || index.isNull()) {
                 return nothing(subscript);
             } else if (array.constant() instanceof List<?> elements
-                    && !array.type().isVector()
+                    && array.type().start() == SqlType.Start.ONE
                     && index.constant() instanceof Long at) {
                 return constant(subscript, at >= 1 && at <= elements.size() ? elements.get(at.intValue() - 1) : null);
             }

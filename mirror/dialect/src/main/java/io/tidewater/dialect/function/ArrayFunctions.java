@@ -8,6 +8,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.type.SqlType.Start;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Numerics;
@@ -36,20 +37,61 @@ public final class ArrayFunctions {
         return Call.of(ELEMENT, array.type().element(), array, Choices.once(position));
     }
 
+    /** An array that was made from the elements of another, with that one's first subscript. */
+    public static Expr startingAs(Expr source, Expr array) {
+        return startingAt(source.type().start(), array);
+    }
+
+    private static Expr startingAt(Start start, Expr array) {
+        return Core.relabel(array, array.type().startingAt(start));
+    }
+
+    /** The same array, for a use in which its first subscript counts. That is refused if it is not known. */
+    static Expr withKnownStart(Functions functions, Expr array) {
+        return array.type().start() == Start.EITHER
+                ? functions.inline(
+                        "CASE WHEN \"#first\"($1) = 1 THEN $2 END", List.of(array, startingAt(Start.ONE, array)))
+                : array;
+    }
+
     static void define(FunctionTable table) {
         table.scalar("#subscript(E[], int4)").by(site -> element(site.at(0), fromOne(site, 1)));
-        table.scalar("#first(E[])").by(site -> Expr.integer(site.at(0).type().isVector() ? 0 : 1));
+        table.scalar("#first(E[])").by(site -> switch (site.at(0).type().start()) {
+            case ONE -> Expr.integer(1);
+            case ZERO -> Expr.integer(0);
+            case EITHER -> site.inline("\"#unknown_first\"(cardinality($1))");
+        });
+        table.scalar("#unknown_first(int4) int4").java((Long length) -> {
+            if (length > 0) {
+                throw PgException.unsupported("showing, comparing or subscripting an array that may start at 0 or at 1")
+                        .withHint(
+                                "An array that is cast from an oidvector or int2vector starts at 0. ARRAY(SELECT unnest(v)) starts at 1.");
+            }
+            return 1L;
+        });
         table.scalar("#slice(E[], int4, int4)")
                 .by(site -> site.call("#between", site.at(0), fromOne(site, 1), fromOne(site, 2)));
         table.scalar("#between(E[], int8, int8) E[]")
                 .sql("list_slice($0, CASE WHEN $1 < 1 THEN 1 ELSE $1 END, CASE WHEN $2 < 0 THEN 0 ELSE $2 END)");
         table.scalar("cardinality(E[]) int4").fast("CAST(len($0) AS INTEGER)").java((List<?> array) -> array.size());
         // The array is read for any dimension, since that is what refuses one that has several.
-        table.scalar("array_length(E[], int4)").as("nullif(cardinality($1) * ($2 = 1)::int4, 0)");
+        table.scalar("array_length(E[], int4)")
+                .by(site -> site.inline(
+                        // Unlike an array, an empty vector has a dimension.
+                        site.at(0).type().isVector()
+                                ? "CASE WHEN $2 = 1 THEN cardinality($1) END"
+                                : "nullif(cardinality($1) * ($2 = 1)::int4, 0)"));
         table.scalar("array_lower(E[], int4)").as("array_length($1, $2) * 0 + \"#first\"($1)");
         table.scalar("array_upper(E[], int4)").as("array_length($1, $2) - 1 + \"#first\"($1)");
         table.scalar("array_ndims(E[])").as("array_length($1, 1) * 0 + 1");
-        table.scalar("|| array_cat(E[], E[]) E[]")
+        table.scalar("|| array_cat(E[], E[])").by(site -> {
+            Expr both = site.call("#concatenated", site.at(0), site.at(1));
+            // It starts as the first of them that has elements.
+            return site.arguments().stream().allMatch(each -> each.type().start() == Start.ONE)
+                    ? both
+                    : startingAt(Start.EITHER, both);
+        });
+        table.scalar("#concatenated(E[], E[]) E[]")
                 .sql("CASE WHEN $0 IS NOT NULL OR $1 IS NOT NULL THEN list_concat($0, $1) END");
         table.scalar("|| array_append(E[], E)").as("$1 || ARRAY[$2]");
         table.scalar("|| array_prepend(E, E[])").as("ARRAY[$1] || $2");
@@ -58,15 +100,23 @@ public final class ArrayFunctions {
                         "\"#position\"($1, $2) - 1 + \"#first\"($3)", key(site, 0), keyOfElement(site), site.at(0)));
         table.scalar("#position(any, any) int4").sql("list_position($0, $1)");
         table.scalar("array_remove(E[], E)")
-                .by(site -> site.call(
-                        "#where",
+                .by(site -> startingAs(
                         site.at(0),
-                        Expr.Each.of(site.at(0), each -> Comparisons.isDistinct(site.functions(), each, site.at(1)))));
+                        site.call(
+                                "#where",
+                                site.at(0),
+                                Expr.Each.of(
+                                        site.at(0),
+                                        each -> Comparisons.isDistinct(site.functions(), each, site.at(1))))));
         table.scalar("array_replace(E[], E, E)")
-                .by(site -> Expr.Each.of(
+                .by(site -> startingAs(
                         site.at(0),
-                        each -> Core.when(
-                                Comparisons.isDistinct(site.functions(), each, site.at(1)), each, site.at(2))));
+                        Expr.Each.of(
+                                site.at(0),
+                                each -> Core.when(
+                                        Comparisons.isDistinct(site.functions(), each, site.at(1)),
+                                        each,
+                                        site.at(2)))));
         table.scalar("array_positions(E[], E)")
                 .by(site -> site.call(
                         "#places",
@@ -191,7 +241,12 @@ public final class ArrayFunctions {
     }
 
     private static Expr key(Site site, int index) {
-        return Comparisons.key(site.functions(), site.at(index), false, Derivation.of(site.arguments()));
+        Expr value = site.at(index);
+        return Comparisons.key(
+                site.functions(),
+                value.type().start() == Start.ONE ? value : startingAt(Start.ONE, value),
+                false,
+                Derivation.of(site.arguments()));
     }
 
     /** The key of the second argument, in the form that the keys of an array's elements have. */
@@ -208,7 +263,9 @@ public final class ArrayFunctions {
 
     /** An argument that is a subscript of the first, as a position that counts from 1. */
     private static Expr fromOne(Site site, int index) {
-        return site.at(0).type().isVector() ? site.inline("$1::int8 + 1", site.at(index)) : site.at(index);
+        return site.at(0).type().start() == Start.ONE
+                ? site.at(index)
+                : site.inline("$1::int8 + 1 - \"#first\"($2)", site.at(index), site.at(0));
     }
 
     /** The engine's own list_where breaks on an empty constant. */

@@ -84,8 +84,9 @@ public final class Casts {
             return source == Kind.NUMERIC ? value : Core.relabel(value, to);
         } else if (source == Kind.ARRAY && target == Kind.ARRAY) {
             Expr elements = Expr.Each.of(value, element -> toExactly(functions, element, to.element()));
-            // A vector still counts from 0 afterward.
-            return from.isVector() ? Core.relabel(elements, to.element().vector(from.identity())) : elements;
+            return to.start() == SqlType.Start.ONE
+                    ? ArrayFunctions.startingAs(value, elements)
+                    : Core.relabel(elements, to);
         } else if (target.isString() || target == Kind.CHAR) {
             return toText(functions, value, to);
         } else if (source.isString()) {

@@ -52,7 +52,21 @@ public final class Coercion {
                 .reduce((best, next) -> isImplicit(best, next) && !isImplicit(next, best) ? next : best)
                 .orElse(SqlType.TEXT)
                 .plain();
-        return Optional.of(common).filter(_ -> types.stream().allMatch(type -> isImplicit(type, common)));
+        return Optional.of(common)
+                .filter(_ -> types.stream().allMatch(type -> isImplicit(type, common)))
+                .map(found -> withStartOf(types, found));
+    }
+
+    /** A literal is read as a vector only beside vectors, and otherwise starts at 1. */
+    private static SqlType withStartOf(List<SqlType> types, SqlType common) {
+        if (!common.is(Kind.ARRAY)
+                || (common.isVector()
+                        && types.stream().allMatch(type -> type.equals(common) || type.is(Kind.UNKNOWN)))) {
+            return common;
+        }
+        List<SqlType.Start> starts =
+                types.stream().map(SqlType::start).distinct().toList();
+        return common.startingAt(starts.size() == 1 ? starts.getFirst() : SqlType.Start.EITHER);
     }
 
     /**
@@ -74,7 +88,11 @@ public final class Coercion {
                                                 .collect(Collectors.joining(
                                                         " and ", construct + " types ", " cannot be matched"))));
         if (!common.is(Kind.NUMERIC)) {
-            return common;
+            List<SqlType> present = values.stream()
+                    .filter(value -> !value.isNull())
+                    .map(Expr::type)
+                    .toList();
+            return present.isEmpty() ? common : withStartOf(present, common);
         }
         return Decimals.common(values.stream()
                 .map(value -> Casts.explicit(functions, value, common))

@@ -81,7 +81,9 @@ public final class Comparisons {
                         ? functions.inline(
                                 "CASE WHEN $1 IS NOT NULL THEN cardinality($1)::oid || $2 END",
                                 List.of(value, Core.relabel(value, SqlType.OID.array())))
-                        : Expr.Each.of(value, element -> key(functions, element, ordered, collation));
+                        : Expr.Each.of(
+                                ArrayFunctions.withKnownStart(functions, value),
+                                element -> key(functions, element, ordered, collation));
             case RECORD -> {
                 List<Expr> keys = Core.fields(value).stream()
                         .map(field -> key(functions, field, ordered, Derivation.of(field)))

@@ -188,11 +188,17 @@ public final class TextForms {
             case NUMERIC -> functions.call("#print", Decimals.free(value));
             case REGCLASS, REGTYPE, REGNAMESPACE -> functions.call("#print_" + type, value);
             case ARRAY -> {
-                Expr texts =
-                        Core.relabel(Expr.Each.of(value, element -> print(functions, element)), SqlType.TEXT.array());
-                yield type.isVector()
-                        ? functions.call("#print_vector", texts)
-                        : functions.call("#print_array", texts, delimiter(type));
+                Expr texts = Core.relabel(
+                        Expr.Each.of(
+                                ArrayFunctions.withKnownStart(functions, value), element -> print(functions, element)),
+                        SqlType.TEXT.array());
+                if (type.isVector()) {
+                    yield functions.call("#print_vector", texts);
+                }
+                Expr braced = functions.call("#print_array", texts, delimiter(type));
+                yield type.start() == SqlType.Start.ZERO
+                        ? functions.inline("coalesce(array_dims($1) || '=', '') || $2", List.of(value, braced))
+                        : braced;
             }
             case RECORD -> {
                 List<Expr> texts = Core.fields(value).stream()

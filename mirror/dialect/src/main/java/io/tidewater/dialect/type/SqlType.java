@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  * @param precision the length of a string type, or the digits of a numeric; 0 for any. A numeric with a precision is
  *     <em>fixed</em>: all its values have the same scale, and the engine holds them as decimals. Any other numeric is
  *     held as its text.
+ * @param scale of a fixed numeric. An array that is no vector has its {@link Start} here.
  * @param members an array's element, or a record's fields
  * @param identity of a vector (a catalog array that counts from 0), an enum or an opaque type; otherwise the kind's
  * @param labels an enum's, in order; none if the mirror has yet to learn them
@@ -41,6 +42,15 @@ public record SqlType(
     public static final SqlType JSON = of(Kind.JSON);
 
     public record Field(String name, SqlType type) {}
+
+    /** The subscript of an array's first element. The engine's lists have none, so only the type can tell. */
+    public enum Start {
+        ONE,
+        /** Of a vector, and of an array that is cast from one. */
+        ZERO,
+        /** Where both kinds of arrays have met. */
+        EITHER
+    }
 
     private SqlType(Kind kind, int precision, int scale, List<Field> members) {
         this(kind, precision, scale, members, kind.identity(), List.of());
@@ -105,6 +115,15 @@ public record SqlType(
     /** An array that counts from 0, and prints with spaces, as those of the catalogs do. */
     public SqlType vector(TypeIdentity vector) {
         return new SqlType(Kind.ARRAY, 0, 0, array().members, vector, List.of());
+    }
+
+    public Start start() {
+        return isVector() ? Start.ZERO : Start.values()[kind == Kind.ARRAY ? scale : 0];
+    }
+
+    /** An array of the same elements, and no vector. */
+    public SqlType startingAt(Start start) {
+        return new SqlType(Kind.ARRAY, 0, start.ordinal(), members);
     }
 
     public SqlType element() {
