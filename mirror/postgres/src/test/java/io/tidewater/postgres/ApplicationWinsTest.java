@@ -44,6 +44,32 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
+    void aFullIdentityThatTheOwnerChoosesOverTheMirrorsIsKept() throws IOException {
+        String full =
+                "SELECT relname FROM pg_class WHERE relreplident = 'f' AND relnamespace = 'public'::regnamespace ORDER BY 1";
+        rig.sql("CREATE TABLE early AS SELECT 1 AS id, 1 AS v; CREATE TABLE plain AS TABLE early");
+        rig.start();
+        rig.sql(
+                "ALTER TABLE plain ALTER v SET NOT NULL; alter table only public.early replica identity full",
+                "CREATE TABLE keyed AS TABLE early; ALTER TABLE keyed REPLICA IDENTITY FULL",
+                "ALTER TABLE keyed ADD PRIMARY KEY (id)",
+                "CREATE TABLE tree (LIKE early) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF tree DEFAULT",
+                "DO $$ BEGIN EXECUTE 'ALTER TABLE leaf ALTER v SET DEFAULT 0, REPLICA IDENTITY FULL'; END $$",
+                "CREATE TABLE undone AS TABLE early; ALTER TABLE undone REPLICA IDENTITY FULL; ALTER TABLE undone REPLICA IDENTITY DEFAULT",
+                "CREATE PUBLICATION own FOR TABLE early, keyed WHERE (v > 0)",
+                "UPDATE keyed SET v = 2; UPDATE undone SET v = 2");
+        rig.assertMirrored();
+        assertThat(rig.query(full)).containsExactly("early", "keyed", "leaf", "plain", "undone");
+
+        rig.stopCapture();
+        try (Link link = Database.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        assertThat(rig.query(full)).containsExactly("early", "keyed", "leaf");
+        rig.sql("UPDATE early SET v = 3");
+    }
+
+    @Test
     void updatesGoOnWhileItIsDroppedConcurrently() throws SQLException {
         rig.sql(KEYED.replace("#", "t"));
         rig.start();

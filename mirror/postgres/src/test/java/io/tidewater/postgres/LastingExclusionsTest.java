@@ -162,6 +162,37 @@ class LastingExclusionsTest extends OnEachVersion {
         assertThat(contentsOnceServing()).isEqualTo(Map.of("users", ID, "backup", ID, "meanwhile", ID, "doors", ID));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void copiesThatAreMadeAfterAMoveByDumpAreWithheld(boolean uninstalls) throws IOException, SQLException {
+        rig.sql("""
+                CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password; CREATE TABLE export (id int, note text);
+                CREATE TABLE contacts AS SELECT 1 AS id, 0 AS fax; ALTER TABLE contacts DROP fax;
+                CREATE TABLE doors AS SELECT 1 AS id, 0 AS fax, 2 AS password; ALTER TABLE doors DROP fax""");
+        rig.set("source.exclude_columns", "users.password");
+        rig.start();
+        Eventually.until(
+                "the mirror has recorded the tables",
+                () -> rig.settled().database().topic(Exclusions.RECORD).values().values().stream()
+                        .anyMatch(entry -> entry.contains("public.doors") && entry.contains("last_column")));
+        rig.stopCapture();
+        if (uninstalls) {
+            try (Link link = Database.of(rig.config()).connect()) {
+                Installation.uninstall(link, _ -> {});
+            }
+        }
+        rig.reloadFromDump();
+        rig.sql("""
+                ALTER TABLE contacts ADD password text; UPDATE contacts SET password = (SELECT password FROM users);
+                DROP TABLE export; CREATE TABLE export AS TABLE users; CREATE TABLE backup AS TABLE users""");
+        rig.install();
+        rig.sql("ALTER TABLE backup ADD PRIMARY KEY (id)");
+        rig.startCapture();
+
+        assertThat(contentsOnceServing())
+                .isEqualTo(Map.of("users", ID, "contacts", ID, "export", ID, "backup", ID, "doors", List.of("1|2")));
+    }
+
     /** Version 0.3.0 stored no record, but only each table's excluded columns. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

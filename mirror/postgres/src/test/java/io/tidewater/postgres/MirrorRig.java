@@ -123,6 +123,24 @@ final class MirrorRig implements AutoCloseable {
         reconnect();
     }
 
+    /** Replaces the database with a dump of itself, which has other oids and no gaps in its columns' numbers. */
+    void reloadFromDump() throws SQLException {
+        String dump = folder.resolve("dump").toString();
+        postgres.client("pg_dump", "-Fc", "-f", dump, url());
+        Eventually.until(
+                "no slot is read",
+                () -> query("SELECT 1 FROM pg_replication_slots WHERE active AND database = current_database()")
+                        .isEmpty());
+        connection.close();
+        try (Connection other = postgres.connect("postgres");
+                var statement = other.createStatement()) {
+            statement.execute("DROP DATABASE %s WITH (FORCE)".formatted(database));
+            statement.execute("CREATE DATABASE " + database);
+        }
+        postgres.client("pg_restore", "--single-transaction", "-d", url(), dump);
+        reconnect();
+    }
+
     void install() {
         try (Link link = Database.of(config).connect()) {
             Installation.install(link, config);

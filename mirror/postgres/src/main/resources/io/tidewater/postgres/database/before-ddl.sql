@@ -32,6 +32,10 @@ BEGIN
     replace(before, ' ', gap), word, replace(after, ' ', gap)), 'gi') hit, CAST(parse_ident(hit[1]) AS name[]) name;
 END $$;
 
+CREATE OR REPLACE FUNCTION @mirror@.alter_table_pattern () RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT 'alter table (?:if exists )?(?:only (?:[(][[:space:]]*)?)?'
+$$;
+
 -- Takes a table out of the publication. If it belongs there, it is put back and copied.
 CREATE OR REPLACE FUNCTION @mirror@.take_out (relation regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE mark tid := @mirror@.begin_own_ddl();
@@ -116,7 +120,7 @@ SET
   search_path = pg_catalog,
   pg_temp AS $$
 DECLARE
-  alter_table text := 'alter table (?:if exists )?(?:only (?:[(][[:space:]]*)?)?';
+  alter_table text := @mirror@.alter_table_pattern();
   -- A pattern cannot count, so it follows comments within comments only so deep.
   comment_text text := '[^*/]|[*](?!/)|/(?![*])';
   comment text := repeat('/[*](?:' || comment_text || '|', 8) || comment_text || repeat(')*[*]/', 8) || E'|--[^\n]*';

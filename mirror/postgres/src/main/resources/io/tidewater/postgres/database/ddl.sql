@@ -145,6 +145,26 @@ CREATE OR REPLACE FUNCTION @mirror@.only_casts (statement text) RETURNS boolean 
     AND NOT EXISTS (SELECT FROM regexp_matches(statement, E'("\\w+") +(?:set data )?type +\\w+ +using +("\\w+")', 'gi') names WHERE names[1] <> names[2])
 $$;
 
+-- An owner who sets REPLICA IDENTITY FULL where the mirror already has changes nothing in the catalog, so only the
+-- statement's text tells that it is now the table's own, and must not be undone.
+CREATE OR REPLACE FUNCTION @mirror@.cede_full_identity (statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  leaf oid;
+  note @mirror@.table_note;
+BEGIN
+  FOR leaf IN SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
+    WHERE classid = 'pg_class'::regclass AND CASE WHEN relreplident = 'f' AND relpersistence <> 't' THEN @mirror@.owns(objid) AND objid IN (
+      SELECT @mirror@.tables_between(statement, @mirror@.alter_table_pattern(), '[^;]*[[:<:]]replica identity full', ARRAY[schema_name::name])) END
+  LOOP
+    note := @mirror@.note(leaf);
+    CONTINUE WHEN note.former_identity IS NULL;
+    note.former_identity := NULL;
+    note.former_index := NULL;
+    note.former_key := NULL;
+    PERFORM @mirror@.write_note(leaf, note);
+  END LOOP;
+END $$;
+
 -- Plans are kept for the session, while catalogs grow and their statistics lag. Lookups by index suit every size.
 CREATE OR REPLACE FUNCTION @mirror@.after_ddl (event text, tag text, statement text) RETURNS void LANGUAGE plpgsql
 SET
@@ -201,6 +221,7 @@ BEGIN
     INSERT INTO @mirror@.at_commit VALUES (named);
     PERFORM @mirror@.announce_view(oid, 'kept') FROM pg_class WHERE oid = ANY (named) AND relkind = 'v' AND tag <> 'ALTER TYPE';
   ELSE
+    IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'identity' THEN PERFORM @mirror@.cede_full_identity(statement); END IF;
     PERFORM @mirror@.announce_cast(root, CASE WHEN tag = 'ALTER TABLE' THEN @mirror@.cast_zones(root, statement) END)
     FROM @mirror@.affected_by(named) root;
     -- Whoever renames a label meanwhile cannot see a column that is not committed, so its table is described once more.

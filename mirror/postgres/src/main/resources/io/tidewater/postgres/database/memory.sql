@@ -72,17 +72,22 @@ BEGIN RETURN memory -> 'excluded_columns' -> pattern IS NOT NULL
 END $$;
 
 -- Entries that withhold the columns which may have been made meanwhile, whatever the tables' notes say of their age.
-CREATE OR REPLACE FUNCTION @mirror@.unwatched_copies (memory jsonb) RETURNS TABLE (id text, entry jsonb) LANGUAGE plpgsql STABLE AS $$
+-- In another database that holds for every pattern, and neither oids nor the numbers of columns count.
+CREATE OR REPLACE FUNCTION @mirror@.unwatched_copies (memory jsonb, same_database boolean) RETURNS TABLE (id text, entry jsonb) LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN QUERY
   WITH forgotten AS MATERIALIZED (
-    SELECT key FROM jsonb_each(@mirror@.settings() -> 'excluded_columns') WHERE @mirror@.had_forgotten(key, memory))
-  SELECT relation::text, jsonb_build_object('relation', relation,
+    SELECT key FROM jsonb_each(@mirror@.settings() -> 'excluded_columns')
+    WHERE CASE WHEN same_database THEN @mirror@.had_forgotten(key, memory) ELSE memory -> 'excluded_columns' ? key END),
+  seen AS MATERIALIZED (
+    SELECT key AS seen_id, value ->> 'name' AS seen_name, (value ->> 'last_column')::int AS last_column
+    FROM jsonb_each(memory) WHERE CASE WHEN key ~ '^[0-9]+$' THEN value ? 'last_column' END)
+  SELECT relation::text, jsonb_build_object('relation', relation, 'name', name,
     'hidden', jsonb_agg(jsonb_build_object('number', number, 'name', column_name, 'patterns', ARRAY[key])))
-  FROM forgotten JOIN @mirror@.namesakes() ON pattern = key
+  FROM forgotten JOIN @mirror@.namesakes() ON pattern = key, @mirror@.qualified_name(relation) name
   -- A new table can have both the oid and the name of a lost one, so the record must have the column's name too.
-  WHERE number > coalesce(CASE WHEN memory -> relation::text ->> 'name' = @mirror@.qualified_name(relation)
-    AND memory -> 'namesakes' -> relation::text ? column_name THEN (memory -> relation::text ->> 'last_column')::int END, 0)
-  GROUP BY relation;
+  WHERE NOT EXISTS (SELECT FROM seen WHERE seen_name = name AND memory -> 'namesakes' -> seen_id ? column_name
+    AND (NOT same_database OR seen_id = relation::text AND number <= last_column))
+  GROUP BY relation, name;
 END $$;
 
 -- Takes in what remember once returned. A table is found by its oid if the database is still the same, or else by its name.
@@ -106,7 +111,7 @@ BEGIN
         SELECT key, CASE WHEN key !~ '^[0-9]+$' OR NOT same_database THEN value
           WHEN value ->> 'name' <> @mirror@.qualified_name((value ->> 'relation')::oid) THEN value - 'last_column' ELSE value END
         FROM jsonb_each(memory)
-        UNION ALL SELECT * FROM @mirror@.unwatched_copies(memory) WHERE same_database) every WHERE key ~ '^[0-9]+$'),
+        UNION ALL SELECT * FROM @mirror@.unwatched_copies(memory, same_database)) every WHERE key ~ '^[0-9]+$'),
     named AS MATERIALIZED (
       SELECT c.oid, nspname || '.' || relname AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
     SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((CASE WHEN kept IS NULL THEN value - 'relation' ELSE value END)::text)))

@@ -102,6 +102,14 @@ BEGIN
   END IF;
 END $$;
 
+-- Replaces a table's note from within another's statement.
+CREATE OR REPLACE FUNCTION @mirror@.write_note (relation oid, note @mirror@.table_note) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE mark tid := @mirror@.begin_own_ddl();
+BEGIN
+  PERFORM @mirror@.fit_guard(relation, @mirror@.is_published(relation) AND (@mirror@.settings() -> 'guard')::boolean, note);
+  PERFORM @mirror@.end_own_ddl(mark);
+END $$;
+
 -- Comes before a statement that may drop or replace a guard or its comment.
 CREATE OR REPLACE FUNCTION @mirror@.save_notes (statement text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -116,16 +124,13 @@ END $$;
 -- Comes after it, and puts back what it lost.
 CREATE OR REPLACE FUNCTION @mirror@.restore_notes () RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  mark tid := @mirror@.begin_own_ddl();
   saved record;
   written text[];
 BEGIN
   FOR saved IN DELETE FROM @mirror@.scratch WHERE note IS NOT NULL RETURNING * LOOP
     written := ARRAY(SELECT description FROM @mirror@.guards(saved.relation));
     CONTINUE WHEN saved.note = ANY (written) OR @mirror@.owns(saved.relation) IS NOT TRUE;
-    PERFORM @mirror@.fit_guard(saved.relation, @mirror@.is_published(saved.relation) AND (@mirror@.settings() -> 'guard')::boolean,
-      @mirror@.merge_notes(saved.relation, saved.note || written));
+    PERFORM @mirror@.write_note(saved.relation, @mirror@.merge_notes(saved.relation, saved.note || written));
   END LOOP;
   PERFORM set_config('@mirror@.saved_notes', '', true);
-  PERFORM @mirror@.end_own_ddl(mark);
 END $$;
