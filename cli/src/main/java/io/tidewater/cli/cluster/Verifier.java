@@ -121,12 +121,18 @@ public final class Verifier {
                 .collect(Collectors.toMap(table -> name(table.getKey()), Map.Entry::getValue));
         Map<String, Set<String>> miscomputed =
                 snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::miscomputed));
-        return new Result(
-                List.of(position),
-                compare(List.of(position), digests, join(mirrored)).tables().stream()
-                        .map(it -> new TableResult(
-                                it.name(), it.source(), it.mirror(), miscomputed.getOrDefault(it.name(), Set.of())))
-                        .toList());
+        List<TableResult> results = compare(List.of(position), digests, join(mirrored)).tables().stream()
+                .map(it -> new TableResult(
+                        it.name(), it.source(), it.mirror(), miscomputed.getOrDefault(it.name(), Set.of())))
+                .toList();
+        Set<String> different = results.stream()
+                .filter(it -> !it.equal())
+                .map(TableResult::name)
+                .collect(Collectors.toSet());
+        snapshot.tables().stream()
+                .filter(table -> different.contains(name(table)))
+                .forEach(source::requireUnchanged);
+        return new Result(List.of(position), results);
     }
 
     static Snapshot snapshotAt(ExactReader reader, long position) {

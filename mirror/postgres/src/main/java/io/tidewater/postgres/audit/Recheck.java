@@ -99,8 +99,11 @@ final class Recheck implements AutoCloseable {
                         .orElseThrow(() -> new IllegalStateException("Capture is too far behind"));
                 for (MirroredTable table : tables) {
                     if (snapshot.tables().contains(table.schema())) {
-                        verdicts.add(new Verdict(
-                                table, reader.digest(snapshot, table.schema()).equals(source.digest(table))));
+                        boolean same = reader.digest(snapshot, table.schema()).equals(source.digest(table));
+                        if (!same) {
+                            source.requireUnchanged(table.schema());
+                        }
+                        verdicts.add(new Verdict(table, same));
                     }
                     if (System.nanoTime() - start > SNAPSHOT_LIFE.toNanos()) {
                         break;

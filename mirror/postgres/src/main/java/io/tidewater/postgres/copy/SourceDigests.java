@@ -14,6 +14,7 @@ import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SourceSnapshot;
+import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.TableReader;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.SourceTable;
@@ -108,16 +109,8 @@ public final class SourceDigests implements AutoCloseable {
      * those, so no digest has them.
      */
     public Set<String> miscomputed(TableSchema mirrored) {
-        SourceTable source = link
-                .query(
-                        "SELECT c.oid::bigint FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ?",
-                        row -> row.getLong(1),
-                        mirrored.namespace(),
-                        mirrored.name())
-                .stream()
-                .findFirst()
-                .flatMap(oid -> SourceTable.describe(link, oid))
-                .orElse(null);
+        SourceTable source =
+                oidOf(mirrored).flatMap(oid -> SourceTable.describe(link, oid)).orElse(null);
         if (source == null) {
             return Set.of();
         }
@@ -136,6 +129,41 @@ public final class SourceDigests implements AutoCloseable {
             }
         }
         return names;
+    }
+
+    /**
+     * Must follow a difference. PostgreSQL finds files and columns, and prints values, by its newest catalog, whatever
+     * the snapshot.
+     *
+     * @throws TableChanged if DDL since the snapshot may be the cause
+     */
+    public void requireUnchanged(TableSchema mirrored) {
+        oidOf(mirrored).ifPresent(oid -> {
+            try (Link now = database.connect()) {
+                if (!Shape.of(link, oid).equals(Shape.of(now, oid))) {
+                    throw new TableChanged();
+                }
+            }
+        });
+    }
+
+    private record Shape(Optional<SourceTable> description, List<Long> files) {
+        static Shape of(Link link, long oid) {
+            Optional<SourceTable> table = SourceTable.describe(link, oid);
+            List<Leaf> leaves = Leaf.of(link, table.map(SourceTable::leaves).orElse(List.of(oid)));
+            return new Shape(table, leaves.stream().map(Leaf::file).toList());
+        }
+    }
+
+    private Optional<Long> oidOf(TableSchema mirrored) {
+        return link
+                .query(
+                        "SELECT c.oid::bigint FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ?",
+                        row -> row.getLong(1),
+                        mirrored.namespace(),
+                        mirrored.name())
+                .stream()
+                .findFirst();
     }
 
     private static Set<List<String>> definitions(Attributes table) {

@@ -1,0 +1,47 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.postgres.copy.SourceDigests;
+import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.read.TableChanged;
+import io.tidewater.scan.snapshot.Snapshot;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** DDL after the snapshot of {@code verify} or the audit must not pass for a difference, nor writes for DDL. */
+class SourceDigestsTest extends OnEachVersion {
+    @Test
+    void ddlSinceTheSnapshotIsToldFromWrites() {
+        Map<String, String> changes = Map.of(
+                "dropped", "DROP TABLE dropped",
+                "emptied", "TRUNCATE emptied",
+                "thinned", "DROP TABLE thinned_1",
+                "relabelled", "ALTER TYPE state RENAME VALUE 'new' TO 'open'",
+                "widened", "ALTER TYPE pair ADD ATTRIBUTE c int",
+                "swapped", "ALTER TABLE swapped RENAME v TO old; ALTER TABLE swapped ADD v int");
+        rig.sql("""
+                CREATE TYPE state AS ENUM ('new'); CREATE TYPE pair AS (a int, b int); CREATE TYPE size AS ENUM ('s');
+                CREATE TABLE dropped AS SELECT 1 AS v; CREATE TABLE emptied AS TABLE dropped; CREATE TABLE swapped AS TABLE dropped;
+                CREATE TABLE relabelled AS SELECT 'new'::state AS v; CREATE TABLE widened AS SELECT (1, 2)::pair AS v;
+                CREATE TABLE thinned (v int) PARTITION BY LIST (v); CREATE TABLE thinned_1 PARTITION OF thinned DEFAULT;
+                INSERT INTO thinned VALUES (1);
+                CREATE TABLE written (id int PRIMARY KEY, v size, note text, kind regclass) PARTITION BY LIST (id);
+                CREATE TABLE written_1 PARTITION OF written DEFAULT""");
+        rig.start();
+        Snapshot before = rig.assertMirrored();
+
+        try (SourceDigests source = SourceDigests.take(rig.config(), Database.of(rig.config()))) {
+            changes.values().forEach(rig::sql);
+            rig.sql("INSERT INTO written SELECT generate_series(1, 1000), 's'", "VACUUM ANALYZE written");
+
+            changes.keySet()
+                    .forEach(name -> assertThatThrownBy(
+                                    () -> source.requireUnchanged(MirrorRig.table(before, name)), name)
+                            .isInstanceOf(TableChanged.class));
+            assertThatCode(() -> source.requireUnchanged(MirrorRig.table(before, "written")))
+                    .doesNotThrowAnyException();
+        }
+    }
+}
