@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import static io.tidewater.cli.TestCluster.rows;
 import static io.tidewater.cli.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.postgres.database.Database;
@@ -16,7 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code postgres install} with a new exclusion, beside a running capture. */
+/** {@code postgres install} keeps out what is excluded. */
 class InstallIT {
     @TempDir
     Path folder;
@@ -72,6 +73,32 @@ class InstallIT {
             assertThat(local.process("capture-1")).get().isNotEqualTo(before);
             cluster.run("up").succeeded();
             assertIsExcluded(cluster, source);
+        }
+    }
+
+    @Test
+    void whatWasWithheldWhileCaptureWasDownOutlastsAnUninstall() throws SQLException, IOException {
+        try (var postgres = TestPostgres.start(15);
+                Connection source = postgres.connect("postgres")) {
+            update(source, "CREATE TABLE audit (note text) PARTITION BY LIST (note)");
+            try (TestCluster cluster = awaitingAnExclusion(postgres, source)) {
+                cluster.run("up", "--set", "source.exclude_tables=audit").succeeded();
+                cluster.local().stop("capture-1");
+                update(source, """
+                        CREATE TABLE detached PARTITION OF audit DEFAULT; ALTER TABLE audit DETACH PARTITION detached;
+                        CREATE TABLE rebuilt (LIKE users INCLUDING ALL); DROP TABLE users; ALTER TABLE rebuilt RENAME TO users;
+                        ALTER TABLE users RENAME ssn TO legacy""");
+
+                cluster.run("postgres uninstall").succeeded();
+                cluster.run("postgres install").succeeded();
+                cluster.run("up").succeeded();
+
+                assertIsExcluded(cluster, source);
+                try (Connection live = cluster.mirror("live")) {
+                    assertThatThrownBy(() -> rows(live, "TABLE detached")).hasMessageContaining("detached");
+                }
+                assertThat(folder.resolve("withheld.json")).doesNotExist();
+            }
         }
     }
 

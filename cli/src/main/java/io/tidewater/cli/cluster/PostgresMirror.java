@@ -24,6 +24,7 @@ import io.tidewater.postgres.database.InstalledSettings;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.LogBound;
 import io.tidewater.postgres.database.OtherMirror;
+import io.tidewater.postgres.database.PartingRecord;
 import io.tidewater.postgres.database.Readiness;
 import io.tidewater.postgres.database.Slot;
 import io.tidewater.postgres.database.Trace;
@@ -67,7 +68,7 @@ public final class PostgresMirror {
                 requireMatches(config, earlier -> InstalledSettings.requireMatches(link, config, earlier));
             }
             new CaptureRestart(cluster, outdated).around(() -> {
-                Installation.install(link, config);
+                new PartingRecord(cluster.dir()).install(link, config);
                 if (Trace.overrule(link)) {
                     System.out.println(
                             "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
@@ -120,6 +121,7 @@ public final class PostgresMirror {
                         "This command has stopped %s. If it fails, `tidewater up` resumes the mirror.%n",
                         String.join(" and ", stopped));
             }
+            new PartingRecord(cluster.dir()).save(link);
             return Installation.uninstall(link, System.err::println);
         }
     }

@@ -197,9 +197,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     "Tidewater's event triggers or publication in %s were disabled or changed. Run `tidewater postgres install`, and every table is copied again."
                             .formatted(database));
         }
-        String identity = link.one(
-                "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
-                row -> row.getString(1));
+        String identity = Installation.databaseIdentity(link);
         Exclusions.recall(
                 link,
                 context.config(),

@@ -99,6 +99,10 @@ public final class Exclusions {
                                     || withholdsBy(link, field, item));
         }
         record.forEach((key, json) -> memory.putRawValue(key, new RawValue(json)));
+        recall(link, memory, sameDatabase);
+    }
+
+    static void recall(Link link, JsonNode memory, boolean sameDatabase) {
         link.update("SELECT @mirror@.recall(?::jsonb, ?)", Json.text(memory), sameDatabase);
     }
 

@@ -70,6 +70,13 @@ public final class Installation {
         return has(link, "is_intact") && link.test("SELECT @mirror@.is_intact()");
     }
 
+    /** Names the database. Its oids hold for as long as this stays the same. */
+    public static String databaseIdentity(Link link) {
+        return link.one(
+                "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
+                row -> row.getString(1));
+    }
+
     static boolean has(Link link, String function) {
         return link.test("SELECT to_regproc('@mirror@.' || ?) IS NOT NULL", function);
     }
@@ -79,10 +86,11 @@ public final class Installation {
      * dropped, so that capture copies every table again.
      */
     public static void install(Link link, ClusterConfig config) {
-        install(link, config, () -> {});
+        install(link, config, () -> {}, () -> {});
     }
 
-    private static void install(Link link, ClusterConfig config, Runnable check) {
+    /** @param check and {@code last} run in its transaction */
+    static void install(Link link, ClusterConfig config, Runnable check, Runnable last) {
         inTransaction(link, () -> {
             Ownership.claim(link);
             check.run();
@@ -92,6 +100,7 @@ public final class Installation {
                 link.update("DELETE FROM @mirror@.receipts"); // They may be those of a dump.
                 Slot.drop(link);
             }
+            last.run();
         });
     }
 
@@ -114,7 +123,7 @@ public final class Installation {
                 configure(link, config);
             });
         } else {
-            install(link, config, check);
+            install(link, config, check, () -> {});
         }
     }
 

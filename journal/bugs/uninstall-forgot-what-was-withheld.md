@@ -1,0 +1,13 @@
+# `postgres uninstall` forgot what was withheld while capture was down
+
+**Found by** a tester (a model) who ran `down`, a migration, `uninstall`, `install` and `up`.
+
+**How it showed.** `live` served an excluded column whose table had been rebuilt before it was renamed, and a new partition that had been detached from an excluded table.
+
+**Cause.** Only a running capture carries the database's record into the bucket. `uninstall` dropped the only copy.
+
+**Fix.** `uninstall` first saves the record as `withheld.json` in the cluster's folder. `install` gives it back in its own transaction, and deletes the file. The bucket would not do, since an emergency may be that it is away.
+
+**Test.** `InstallIT.whatWasWithheldWhileCaptureWasDownOutlastsAnUninstall` failed before.
+
+**Cost.** With exclusions, `uninstall` fails if it cannot write to the folder. Dropping the slot still frees writes. An `install` from another folder has only the bucket's record.
