@@ -7,6 +7,7 @@ import io.tidewater.postgres.database.Announcer;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.database.Exclusions;
 import io.tidewater.postgres.database.Installation;
+import io.tidewater.postgres.database.Leftovers;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Links;
 import io.tidewater.postgres.database.OtherMirror;
@@ -33,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private final Semaphore announcementWanted = new Semaphore(0);
     private final CountDownLatch factsAnnounced = new CountDownLatch(1);
     private final Set<Long> unannounced = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean leftoversSeen = new AtomicBoolean();
     private final List<Thread> threads = new ArrayList<>();
 
     private volatile Optional<Health> health = Optional.empty();
@@ -162,6 +165,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     Sets.symmetricDifference(outOfReach.keySet(), now.keySet()).forEach(this::announce);
                     outOfReach = now;
                     Receipts.tend(link);
+                    if (Leftovers.exist(link)) {
+                        leftoversSeen.set(true);
+                        announcementWanted.release();
+                    }
                     // Nor does one for EXPLAIN ANALYZE CREATE TABLE AS. At first every table is announced anyway.
                     if (tick > 0) {
                         Installation.unpublished(link).forEach(this::announce);
@@ -221,6 +228,9 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     Facts.announce(link, Description.TOPIC, Description.WHOLE);
                     Installation.endListing(link, table -> lockWait = Optional.of(table));
                     Facts.announce(link, Exclusions.IN_FORCE, Objects.requireNonNull(choice));
+                }
+                if (leftoversSeen.getAndSet(false)) {
+                    Leftovers.remove(link, announcer);
                 }
                 while (!announcer.locked().isEmpty()) {
                     outlastLocks(announcer);

@@ -23,7 +23,6 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -71,8 +70,7 @@ class UpgradeTest extends OnEachVersion {
                 .isEqualTo(Map.of(
                         "t", List.of("1|b|5"), "later", List.of("1"), "p", List.of("1", "2"), "bag", List.of("3")));
         assertThat(ids()).containsAll(ids);
-        assertThat(rig.query("SELECT relreplident FROM pg_class WHERE relname = 't'"))
-                .containsExactly("d");
+        Eventually.until("t has its own identity", () -> identities().contains("t|d"));
         assertThat(rig.query("SELECT tgrelid::regclass FROM pg_trigger WHERE tgname ~ '_guard' AND tgenabled = 'A'"))
                 .containsExactly("bag", "later", "p", "p1", "p2", "t");
 
@@ -85,28 +83,89 @@ class UpgradeTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "Giving a table its own replica identity back needs an exclusive lock",
-            failsWith = "Waiting for a lock on public.t")
     void theUpgradeFromTheSecondReleaseDoesNotWaitForADumpOfTheApplicationsTables() throws IOException, SQLException {
+        stopUnderTheSecondRelease();
+        List<Integer> ids =
+                rig.published().tables().stream().map(TableSchema::id).toList();
+        try (Connection _ = lockAsADump()) {
+            startWithoutWaiting();
+            rig.sql(
+                    "UPDATE t SET id = 2; UPDATE p SET n = 2",
+                    "SET statement_timeout = '30s'; CREATE INDEX ON t (id); ALTER INDEX p1_id_n_key RENAME TO wide");
+            assertThat(rig.contents()).containsEntry("p", List.of("1|2|a"));
+            assertThat(identities()).containsExactly("bag|f", "p1|f", "t|f");
+        }
+        Eventually.until("the identities are given back", () -> identities().equals(List.of("bag|f", "p1|i", "t|d")));
+
+        rig.sql("UPDATE t SET id = 3; UPDATE p SET n = 3");
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("t", List.of("3|" + large()), "p", List.of("1|3|a"), "bag", List.of()));
+        assertThat(ids()).isEqualTo(ids);
+    }
+
+    @Test
+    void anIdentityThatWouldFailUpdatesIsGivenBackAtOnce() throws IOException, SQLException {
+        stopUnderTheSecondRelease();
+        try (Connection _ = lockAsADump()) {
+            startWithoutWaiting();
+            rig.stopCapture();
+        }
+        rig.sql("CREATE PUBLICATION search FOR TABLE t (id), p (id, n) WITH (publish_via_partition_root)");
+        rig.sql("UPDATE t SET id = 2; UPDATE p SET n = 2");
+        rig.startCapture();
+        assertThat(rig.contents())
+                .isEqualTo(Map.of("t", List.of("2|" + large()), "p", List.of("1|2|a"), "bag", List.of()));
+    }
+
+    @Test
+    void anyRoleCanDumpOnceTheDumpBesideTheUpgradeHasEnded() throws IOException, SQLException {
+        Roles.create(rig);
+        stopUnderTheSecondRelease();
+        rig.sql("GRANT SELECT ON ALL TABLES IN SCHEMA public TO stranger");
+        upgradeBesideADump();
+        Eventually.until(
+                "the old tables are gone",
+                () -> rig.query("SELECT 1 FROM pg_tables WHERE tablename = 'settings'")
+                        .isEmpty());
+        assertThat(postgres.client("pg_dump", "--role=stranger", rig.url())).contains("COPY public.t ");
+    }
+
+    /** That release gives each of these tables {@code REPLICA IDENTITY FULL}, which only {@code bag} still needs. */
+    private void stopUnderTheSecondRelease() throws IOException {
         rig.sql(
-                "CREATE TABLE t (id int PRIMARY KEY, v text, pin int)",
+                "CREATE TABLE t (id int PRIMARY KEY, v text, pin int); ALTER TABLE t ALTER v SET STORAGE EXTERNAL",
                 "CREATE TABLE bag (n int NOT NULL UNIQUE); ALTER TABLE bag REPLICA IDENTITY USING INDEX bag_n_key",
-                "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)");
+                "CREATE TABLE p (id int PRIMARY KEY, n int NOT NULL, v text) PARTITION BY LIST (id)",
+                "CREATE TABLE p1 PARTITION OF p (UNIQUE (id, n)) FOR VALUES IN (1)",
+                "ALTER TABLE p1 REPLICA IDENTITY USING INDEX p1_id_n_key",
+                "INSERT INTO t VALUES (1, '%s'); INSERT INTO p VALUES (1, 1, 'a')".formatted(large()));
         rig.set("source.exclude_columns", "t.pin");
         rig.start();
         rig.stopCapture();
         replaceWith("0.2.0");
-        try (Connection dump = rig.connect();
-                var locking = dump.createStatement()) {
-            locking.execute("BEGIN; LOCK t IN ACCESS SHARE MODE");
-            rig.startCapture();
-            Eventually.until("capture serves beside the dump", () -> {
-                var report = rig.report();
-                assertThat(report.problems()).noneMatch(problem -> problem.contains("Waiting for a lock"));
-                return report.serving();
-            });
-        }
+    }
+
+    private static String large() {
+        return "large".repeat(1000);
+    }
+
+    private Connection lockAsADump() throws SQLException {
+        Connection dump = rig.connect();
+        dump.createStatement().execute("BEGIN; LOCK t, bag, p IN ACCESS SHARE MODE");
+        return dump;
+    }
+
+    private void startWithoutWaiting() {
+        rig.startCapture();
+        Eventually.until("capture serves beside the dump", () -> {
+            var report = rig.report();
+            assertThat(report.problems()).noneMatch(problem -> problem.contains("Waiting for a lock"));
+            return report.serving();
+        });
+    }
+
+    private List<String> identities() {
+        return rig.query("SELECT relname, relreplident FROM pg_class WHERE relname IN ('t', 'bag', 'p1')");
     }
 
     @Test

@@ -111,7 +111,7 @@ public final class Announcer {
         Thread.sleep(Installation.REST_AFTER_LOCK_WAIT);
     }
 
-    private static boolean gotLocks(Runnable attempt) {
+    static boolean gotLocks(Runnable attempt) {
         try {
             attempt.run();
             return true;

@@ -234,6 +234,11 @@ public final class Installation {
     /** Tells the log that every table has been announced. */
     public static void endListing(Link link, Consumer<String> onWait) {
         link.update("SELECT @mirror@.emit('{\"kind\": \"listed\"}')");
+        removeFormer(link, onWait);
+    }
+
+    /** Only once every table has been announced. Tables that are locked stay. */
+    static void removeFormer(Link link, Consumer<String> onWait) {
         if (FormerInstallation.exists(link)) {
             untilLocked(() -> link.run(link.named(script("upgrade-end"))), () -> onWait.accept(OWN_TABLES));
         }

@@ -34,7 +34,7 @@ DECLARE
 BEGIN
   IF tag ~ '^(CREATE|ALTER) (PUBLICATION|SUBSCRIPTION)' THEN
     RETURN ARRAY(SELECT oid FROM pg_class WHERE CASE WHEN relreplident = 'f' AND @mirror@.is_published(oid)
-      THEN @mirror@.identity_clash(coalesce(pg_partition_root(oid), oid)) IS NOT NULL END);
+      THEN @mirror@.broken_by_full(coalesce(pg_partition_root(oid), oid), true) IS NOT NULL END);
   END IF;
   FOR command IN SELECT classid, objid, object_type FROM pg_event_trigger_ddl_commands()
     WHERE schema_name IS DISTINCT FROM 'pg_temp'

@@ -67,8 +67,16 @@ BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE oid = leaf AND CASE WHEN relkind
   THEN NOT @mirror@.identity_suffices(coalesce(pg_partition_root(leaf), leaf), leaf, relreplident, @mirror@.identity_index(leaf)) END);
 END $$;
 
--- What REPLICA IDENTITY FULL would break, if the mirror needs it in place of an identity that others rely on.
-CREATE OR REPLACE FUNCTION @mirror@.identity_clash (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- Whether a leaf still has REPLICA IDENTITY FULL for the mirror's sake, which no longer needs it.
+CREATE OR REPLACE FUNCTION @mirror@.has_spare_identity (root oid, leaf pg_class) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF leaf.relkind <> 'r' OR leaf.relreplident <> 'f' THEN RETURN false; END IF;
+  RETURN (SELECT coalesce(@mirror@.identity_needed(root, leaf.oid, own, own_index), own) <> 'f'
+    FROM @mirror@.own_identity(leaf, @mirror@.note(leaf.oid)));
+END $$;
+
+-- What REPLICA IDENTITY FULL breaks in place of an identity that others rely on: where the mirror needs it and, if asked, where it is spare.
+CREATE OR REPLACE FUNCTION @mirror@.broken_by_full (root oid, also_spare boolean) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   leaf pg_class;
   line oid[];
@@ -80,8 +88,9 @@ BEGIN
     AND (relreplident <> 'd' OR (SELECT @mirror@.key(root)) = '{}') AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique)
   LOOP
     identity := @mirror@.own_identity(leaf, @mirror@.note(leaf.oid));
-    CONTINUE WHEN @mirror@.identity_needed(root, leaf.oid, identity.own, identity.own_index) IS DISTINCT FROM 'f'
-      OR NOT (identity.own_index IS NOT NULL OR (identity.own = 'd'
+    CONTINUE WHEN NOT (also_spare AND leaf.relreplident = 'f')
+      AND @mirror@.identity_needed(root, leaf.oid, identity.own, identity.own_index) IS DISTINCT FROM 'f';
+    CONTINUE WHEN NOT (identity.own_index IS NOT NULL OR (identity.own = 'd'
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND indisprimary AND indimmediate)));
     line := leaf.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf.oid));
     IF identity.own = 'i' AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = ANY (line)) THEN
@@ -100,8 +109,14 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- What keeps a table out of the mirror, if it needs REPLICA IDENTITY FULL.
+CREATE OR REPLACE FUNCTION @mirror@.identity_clash (root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN @mirror@.broken_by_full(root, false);
+END $$;
+
 -- Sets a leaf's identity, or gives it back the one that it had. Returns its note as it must then be.
-CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, leaf pg_class, wanted boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
+-- A spare FULL that does no harm is not worth a wait for an exclusive lock, as behind pg_dump. Capture sees to it later.
+CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, leaf pg_class, wanted boolean, full_may_stay boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
 DECLARE
   own "char";
   own_index name;
@@ -109,6 +124,10 @@ DECLARE
 BEGIN
   SELECT * INTO own, own_index FROM @mirror@.own_identity(leaf, note);
   needed := CASE WHEN wanted THEN @mirror@.identity_needed(root, leaf.oid, own, own_index) END;
+  IF full_may_stay AND leaf.relreplident = 'f' AND coalesce(needed, own) <> 'f' THEN
+    PERFORM FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND relation IN (root, leaf.oid);
+    IF NOT FOUND THEN needed := 'f'; END IF;
+  END IF;
   IF coalesce(needed, own) <> leaf.relreplident THEN
     IF NOT @mirror@.try_alter(leaf.oid, 'REPLICA IDENTITY ' || CASE coalesce(needed, own)
       WHEN 'f' THEN 'FULL' WHEN 'd' THEN 'DEFAULT' WHEN 'n' THEN 'NOTHING' ELSE format('USING INDEX %I', own_index) END)

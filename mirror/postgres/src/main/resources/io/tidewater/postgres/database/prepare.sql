@@ -56,6 +56,8 @@ DECLARE
   wanted boolean;
   published boolean;
   unfit boolean := false;
+  full_clashes boolean;
+  full_may_stay boolean;
   parts oid[];
   part pg_class;
   known @mirror@.table_note;
@@ -86,7 +88,9 @@ BEGIN
     END IF;
   END IF;
   parts := @mirror@.parts(root);
-  IF NOT patiently AND cardinality(parts) > 1 THEN
+  full_clashes := wanted AND @mirror@.broken_by_full(root, true) IS NOT NULL;
+  full_may_stay := wanted AND NOT full_clashes AND NOT @mirror@.has_virtual_column(root);
+  IF NOT patiently AND NOT full_clashes AND cardinality(parts) > 1 THEN
     -- DDL has locked the partitions that it changed.
     parts := root || ARRAY(SELECT unnest(parts) INTERSECT SELECT relation FROM pg_locks
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
@@ -109,7 +113,7 @@ BEGIN
     note.excluded_by := nullif(@mirror@.excluded_by(part.oid),
       ARRAY(SELECT jsonb_array_elements_text(@mirror@.remembered() -> part.oid::text -> 'excluded_by')));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
-      note := @mirror@.fit_identity(root, part, wanted, note);
+      note := @mirror@.fit_identity(root, part, wanted, full_may_stay, note);
     END IF;
     IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0 THEN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
@@ -130,6 +134,16 @@ BEGIN
     WHERE c.oid = root AND other.oid <> root)
   THEN
     PERFORM @mirror@.announce(root);
+  END IF;
+END $$;
+
+-- Takes the lock under which preparing a table gives up a spare REPLICA IDENTITY FULL.
+CREATE OR REPLACE FUNCTION @mirror@.give_back_identity (root oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF @mirror@.obstacle(root) IS NULL THEN
+    PERFORM @mirror@.hold(root);
+    PERFORM @mirror@.run_with(root, 'UPDATE', format('LOCK TABLE ONLY %s IN ACCESS EXCLUSIVE MODE', root::regclass));
+    PERFORM @mirror@.prepare_table(root, true);
   END IF;
 END $$;
 

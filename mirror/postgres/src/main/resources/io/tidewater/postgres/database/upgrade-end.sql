@@ -5,7 +5,7 @@ DO $$ BEGIN
   DROP FUNCTION IF EXISTS @mirror@.prepare, @mirror@.announce_all, @mirror@.note_exclusions, @mirror@.restore_identity, @mirror@.spellings(oid);
   BEGIN
     DROP TABLE IF EXISTS @mirror@.settings, @mirror@.excluded_columns, @mirror@.former_identities, @mirror@.history;
-  -- pg_dump may hold them for hours. Nothing reads them any more, and the next start tries again.
+  -- pg_dump may hold them for hours. Nothing reads them any more, and capture tries again.
   EXCEPTION WHEN lock_not_available THEN
   END;
 END $$;
