@@ -38,6 +38,7 @@ class PushdownTest {
                 "SELECT (SELECT sum(amount) FROM b WHERE b.id = a.id) FROM a WHERE id = 7",
                 "SELECT * FROM (SELECT id, count(*) FROM b GROUP BY id) t WHERE id = 7",
                 "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id ORDER BY at) FROM b) t WHERE id = 7",
+                "SELECT sum(amount::float8) OVER (ORDER BY at) FROM b WHERE id = 7",
                 "SELECT * FROM (SELECT id FROM a UNION SELECT id FROM b) t WHERE id = 7",
                 "WITH one AS (SELECT * FROM a WHERE id = 7 LIMIT 1) SELECT * FROM one JOIN b USING (id)",
                 "WITH every AS (SELECT * FROM b) SELECT * FROM every WHERE id = 7"
@@ -55,6 +56,11 @@ class PushdownTest {
                 "SELECT * FROM (SELECT id FROM b LIMIT 5) t WHERE id = 7",
                 "SELECT * FROM b WHERE at AT TIME ZONE note = '2024-01-01'",
                 "SELECT * FROM (SELECT id, rank() OVER (ORDER BY at) FROM b) t WHERE id = 7",
+                "SELECT * FROM (SELECT id, sum(amount::float8) OVER (ORDER BY at) FROM b) t WHERE id = 7",
+                "SELECT * FROM (SELECT id, sum(sum(amount::float8)) OVER (ORDER BY id) FROM b GROUP BY id) t WHERE id = 7",
+                "SELECT * FROM (SELECT id, sum(x) OVER (ORDER BY id) FROM (SELECT id, amount::float8 x FROM b) s) t WHERE id = 7",
+                "SELECT * FROM a JOIN (SELECT id, avg(amount::float8) OVER (ORDER BY at) FROM b) t USING (id) WHERE a.id = 7",
+                "SELECT * FROM a, LATERAL (SELECT id, sum(amount::float8) OVER (ORDER BY id) FROM b WHERE note > a.note) t WHERE t.id = 7",
                 "WITH twice AS (SELECT * FROM b) SELECT * FROM twice x, twice y WHERE x.id = 7"
             })
     void aConditionThatWouldChangeTheAnswerDoesNot(String sql) {

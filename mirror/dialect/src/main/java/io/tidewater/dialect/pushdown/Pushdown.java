@@ -40,7 +40,15 @@ public final class Pushdown {
     /** Selects whose slots other rows fill too. */
     private final Set<Plan> arms = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    private Pushdown(List<Plan.Scan> scans) {
+    private final WindowedSlots windowed;
+
+    /** The step that is being visited, or else the whole plan. */
+    private Plan step;
+
+    private Pushdown(Plan plan, List<Plan.Scan> scans) {
+        this.step = plan;
+        this.windowed = new WindowedSlots(plan);
+        windowed.forEach(flow::feeds);
         this.scans = scans;
         for (Plan.Scan scan : scans) {
             scan.slots().forEach(slot -> scanOf.put(slot, hints.size()));
@@ -50,14 +58,20 @@ public final class Pushdown {
 
     /** The hints for each of the scans, in their order. */
     public static List<ScanHints> of(Plan plan, List<Plan.Scan> scans) {
-        var pushdown = new Pushdown(scans);
+        var pushdown = new Pushdown(plan, scans);
         plan.walk(pushdown::visit);
+        pushdown.step = plan;
         plan.commonTables().reversed().forEach(pushdown::unite);
         pushdown.spread();
         return List.copyOf(pushdown.hints);
     }
 
+    private Slot here(Slot slot) {
+        return windowed.at(step, slot);
+    }
+
     private void visit(Plan plan) {
+        step = plan;
         switch (plan) {
             case Plan.Select select -> {
                 restrict(select.where(), List.of(select.from()));
@@ -68,10 +82,10 @@ public final class Pushdown {
                 restrict(grouping.where(), List.of(grouping.from()));
                 grouping.keys()
                         .forEach(key -> Origin.exactly(key.value()).ifPresent(input -> {
-                            flow.feeds(input, key.slot());
+                            flow.feeds(here(input), here(key.slot()));
                             if (grouping.sets().size() == 1
                                     && grouping.from().slots().contains(input)) {
-                                flow.passesDown(key.slot(), input);
+                                flow.passesDown(here(key.slot()), here(input));
                             }
                         }));
             }
@@ -100,7 +114,7 @@ public final class Pushdown {
                 if (part instanceof Slot slot && own.contains(slot)) {
                     Condition condition = new ConditionReader(List.of(slot)).read(conjunct);
                     if (!condition.equals(Condition.All.ALWAYS) && !condition.acceptsNulls()) {
-                        facts.add(new Fact(slot, condition));
+                        facts.add(new Fact(here(slot), condition));
                     }
                 }
             });
@@ -118,7 +132,8 @@ public final class Pushdown {
         } else if (item instanceof Plan.Select select
                 && select.from() instanceof Plan.Scan scan
                 && select.slots().containsAll(scan.slots())
-                && !scan.slots().isEmpty()) {
+                && !scan.slots().isEmpty()
+                && WindowedSlots.windows(select).isEmpty()) {
             // It only adds computed columns or a condition to the scan's own slots.
             restrictScans(conjuncts, scan, padded);
         } else if (item instanceof Plan.Scan scan && scans.contains(scan)) {
@@ -140,10 +155,10 @@ public final class Pushdown {
         Origin.exactly(first)
                 .ifPresent(left -> Origin.exactly(second).ifPresent(right -> {
                     if (prunable.contains(right)) {
-                        flow.matches(left, right);
+                        flow.matches(here(left), here(right));
                     }
                     if (prunable.contains(left)) {
-                        flow.matches(right, left);
+                        flow.matches(here(right), here(left));
                     }
                 }));
     }
@@ -164,19 +179,13 @@ public final class Pushdown {
     }
 
     private void project(Plan.Select select) {
-        List<Aggregate.Window> windows = select.expressions().stream()
-                .flatMap(expression -> expression.parts().stream())
-                .flatMap(part -> Stream.ofNullable(
-                        part instanceof Aggregate aggregate
-                                ? aggregate.clauses().window()
-                                : null))
-                .toList();
+        List<Aggregate.Window> windows = WindowedSlots.windows(select);
         Plan.Arrangement arrangement = select.arrangement();
         List<Slot> inputs = select.from().slots();
         for (Projection output : select.outputs()) {
             Origin.exactly(output.value()).ifPresent(input -> {
                 if (!arms.contains(select)) {
-                    flow.feeds(input, output.slot());
+                    flow.feeds(here(input), here(output.slot()));
                 }
                 if (inputs.contains(input)
                         && !arrangement.isCut()
@@ -184,7 +193,7 @@ public final class Pushdown {
                                 || arrangement.distinctOn().contains(input))
                         && windows.stream()
                                 .allMatch(window -> window.partition().contains(input))) {
-                    flow.passesDown(output.slot(), input);
+                    flow.passesDown(here(output.slot()), here(input));
                 }
             });
         }
@@ -194,9 +203,11 @@ public final class Pushdown {
         CommonTable table = reference.table();
         references.computeIfAbsent(table, _ -> new LinkedHashSet<>()).add(reference);
         for (int i = 0; i < reference.slots().size() && !table.isRecursive(); i++) {
-            flow.feeds(table.plan().slots().get(i), reference.slots().get(i));
+            flow.feeds(here(table.plan().slots().get(i)), here(reference.slots().get(i)));
             if (table.references() == 1) {
-                flow.passesDown(reference.slots().get(i), table.plan().slots().get(i));
+                flow.passesDown(
+                        here(reference.slots().get(i)),
+                        here(table.plan().slots().get(i)));
             }
         }
     }
@@ -224,7 +235,7 @@ public final class Pushdown {
                         .toList();
                 // Along a chain of such tables, a condition would double at every link.
                 if (needs.stream().mapToLong(Condition::size).sum() <= MAX_UNITED_TERMS) {
-                    facts.add(new Fact(columns.get(i), new Condition.Any(needs)));
+                    facts.add(new Fact(here(columns.get(i)), new Condition.Any(needs)));
                 }
             }
         }

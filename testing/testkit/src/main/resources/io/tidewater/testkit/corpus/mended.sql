@@ -223,3 +223,7 @@ SELECT id, (WITH w AS (SELECT string_agg(v, '/') AS e FROM (SELECT 'head' AS v U
 SELECT id, (WITH w AS (SELECT e, row_number() OVER () AS n FROM (SELECT p.id + 90 AS e UNION ALL SELECT 50) s) SELECT sum(a.e * b.n) FROM w a JOIN w b USING (e)) FROM pairs p
 SELECT id, (SELECT id + 90 FROM pairs q WHERE q.id = p.id AND id % 2 = 0 UNION ALL SELECT 50 LIMIT 1) FROM pairs p
 SELECT id, nullif((SELECT id + 90 FROM pairs q WHERE q.id = p.id AND id % 2 = 0 UNION ALL SELECT 50 LIMIT 1), 0) FROM pairs p
+SELECT * FROM (SELECT id, sum(id::float8) OVER (ORDER BY id) AS total, rank() OVER (ORDER BY id) AS place FROM pairs) t WHERE id = 5
+SELECT t.id, total FROM (SELECT id, avg(id::float8) OVER (ORDER BY id) AS total FROM pairs) t JOIN pairs p ON p.id = t.id WHERE p.id > 4
+SELECT * FROM (SELECT id, sum(sum(id::float8)) OVER (ORDER BY id) FROM pairs GROUP BY id) t WHERE id = 5
+SELECT p.id, t.* FROM pairs p, LATERAL (SELECT id, sum(id::float8) OVER (ORDER BY id) FROM pairs WHERE id <= p.id) t WHERE t.id = 4
