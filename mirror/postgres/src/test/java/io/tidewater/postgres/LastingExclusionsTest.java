@@ -193,6 +193,31 @@ class LastingExclusionsTest extends OnEachVersion {
                 .isEqualTo(Map.of("users", ID, "contacts", ID, "export", ID, "backup", ID, "doors", List.of("1|2")));
     }
 
+    @Test
+    void aTableThatADumpGivesTheOidOfAnExcludedOneIsMirrored() throws IOException, SQLException {
+        rig.sql("CREATE TABLE keys AS SELECT 'hidden' AS key; CREATE TABLE sales AS SELECT 1 AS id");
+        rig.set("source.exclude_tables", "keys");
+        rig.start();
+        rig.sql("ALTER TABLE keys RENAME TO old_keys");
+        Eventually.until(
+                "the mirror has recorded that",
+                () -> rig.settled()
+                        .database()
+                        .topic(Exclusions.RECORD)
+                        .toString()
+                        .contains("old_keys"));
+        rig.stopCapture();
+        String formerOid = rig.query("SELECT 'old_keys'::regclass::oid").getFirst();
+        rig.reloadFromDump();
+        // One server never repeats an oid so soon, so the record is made to read as it would on another.
+        rig.sql(
+                "SELECT %1$s.keep('remembered', regexp_replace(%1$s.remembered()::text, '\\m%2$s\\M', 'sales'::regclass::oid::text, 'g')::jsonb)"
+                        .formatted(Database.of(rig.config()).name(), formerOid));
+        rig.startCapture();
+
+        assertThat(contentsOnceServing()).isEqualTo(Map.of("sales", ID));
+    }
+
     /** Version 0.3.0 stored no record, but only each table's excluded columns. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -29,6 +29,20 @@ BEGIN
     AND NOT attisdropped AND attnum > 0;
 END $$;
 
+CREATE OR REPLACE FUNCTION @mirror@.named_tables () RETURNS TABLE (oid oid, name text) LANGUAGE sql STABLE AS $$
+  SELECT c.oid, nspname || '.' || relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')
+$$;
+
+-- A dump brings the record along, under oids that other tables may now have. So each entry moves to the table of its
+-- name. If there is none it stays, since a copy may also have kept its oids, but then it only adds to what is excluded.
+CREATE OR REPLACE FUNCTION @mirror@.remember_by_names () RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @mirror@.keep('remembered', coalesce(jsonb_object_agg(id, entry), '{}')) FROM (
+    WITH named AS MATERIALIZED (SELECT * FROM @mirror@.named_tables())
+    SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((value - CASE WHEN named.oid IS NULL THEN 'last_column' ELSE 'relation' END)::text)))
+    FROM jsonb_each(@mirror@.remembered()) LEFT JOIN named ON name = value ->> 'name', coalesce(named.oid, key::oid) id GROUP BY id) tables(id, entry);
+END $$;
+
 -- Brings the record up to date, and returns all of it. Unless it is thorough, it relies on the notes for columns.
 CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -38,6 +52,7 @@ DECLARE
   column_names jsonb := '{}';
   table_names jsonb;
 BEGIN
+  IF @mirror@.message_prefix() IS NULL THEN PERFORM @mirror@.remember_by_names(); END IF;
   SELECT coalesce(jsonb_object_agg(oid, entry || jsonb_build_object('relation', oid, 'name', @mirror@.qualified_name(oid))), '{}')
   INTO tables FROM (
     SELECT oid FROM pg_class WHERE (of_columns <> '{}' OR of_tables <> '{}') AND relkind IN ('r', 'p') AND relpersistence <> 't'
@@ -112,8 +127,7 @@ BEGIN
           WHEN value ->> 'name' <> @mirror@.qualified_name((value ->> 'relation')::oid) THEN value - 'last_column' ELSE value END
         FROM jsonb_each(memory)
         UNION ALL SELECT * FROM @mirror@.unwatched_copies(memory, same_database)) every WHERE key ~ '^[0-9]+$'),
-    named AS MATERIALIZED (
-      SELECT c.oid, nspname || '.' || relname AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p'))
+    named AS MATERIALIZED (SELECT * FROM @mirror@.named_tables())
     SELECT id, to_jsonb(@mirror@.merge_notes(id, array_agg((CASE WHEN kept IS NULL THEN value - 'relation' ELSE value END)::text)))
       || jsonb_build_object('name', @mirror@.qualified_name(id))
     FROM entries LEFT JOIN named USING (name), coalesce(kept, named.oid) id WHERE id IS NOT NULL GROUP BY id) tables(id, entry);
