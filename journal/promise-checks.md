@@ -341,3 +341,41 @@ A model that wrote none of the code made these runs at a load of 100 to 290. **I
 | D68 | An array of two dimensions got `0A000` through a view, a known issue. |
 
 The upgrades and the outside checks ran beside it, and their logs were lost unread.
+
+## The tenth check, at `86e48986`
+
+A model that wrote none of the code made these runs, one at a time on 10 shared cores, at a load of 26 to 154. No commit was lost or doubled, and no answer that was compared with the source, a model or a replay was wrong.
+Two new bugs end a node, both with long text keys: apply at every start, and a query node in a large scan. Their causes come from reading the code, not from a heap dump, and no heap over 1 GB was tried.
+A wrong record was planted for `packs` only, which found it.
+
+| checker | seed | faults | commits | answers | result |
+|---|---|---|---|---|---|
+| `built-in` | 160100 | | | | Void: `nft` was missing. |
+| `built-in`, 11 nodes | 160103 | 11: 2 old disks, a cut, pauses, a twin store node, a storm on the source, kills of the store and of all, `pause apply` | 56,296 | 49,512 | Held. But nothing committed for 22 s and 16 s, and `live` stood for 35 s and 19 s, under several faults at once or a kill of all. 7 of 88 Iceberg reads got errors. |
+| `postgres` on 18, two capture nodes, migrations and partition upkeep during copies | 160101 | 12: 2 dropped slots, a crash, 2 restarts, kills, pauses, a wipe | 5,460 | 2,886, and 30 feeds | Held. |
+| `migrations` on 15 | 160102 | 2 kills | 108 | 248 tables | Held. |
+| `packs`: rows that share a key's first column, chunked transactions, rollbacks | 160111 | 6 on the source: kills, pauses, wipes | 1,844 | 3,918 | Held. |
+| `packs`, with a 512 KB cache, capture by a follower asked for, dense storage | 160114 | 4: kills, a kill of all sources, a pause | 1,111 | 2,595 | Held. |
+| `packs`, with a planted record | 160116 | None | 56 | 158 | Failed, as it must. |
+| `odd`: one row changed 300,000 times, 10,000 truncations, 10,000 dropped tables, 2,000 tables, long keys | 160110 | None | 801 | 26 | **Failed** with long keys: apply ran out of heap. The others held, but the feed with the truncations took 10 to 19 s to read. |
+| `odd`: 1M long keys in one COPY, and an update of all | 160112 | `pause apply` | 7 | 7 | **Failed** in the same way. `live` was right. |
+| `odd`: a default of 8 KB on 600,000 rows; 1,500 columns | 160115 | None | 107 | 8 | Held. |
+| `odd`: values of 24 MB; a crowd of 1,500 readers and 200 writers | 160113 | 5 kills | 9,430 | 61,092 | Held. |
+| Apply with long keys, keys of 500 bytes, PostgreSQL, twice | | None | 100 each | | **Failed** 2 of 2, in the second at 4 starts of 4. The first did not count its restarts, by a mistake in the script. |
+| Apply with long keys, controls: a bigint key (twice), keys of 100 bytes (twice) and of 200 | | Apply down in two | | 5 cases | Held. One more control is void: it was ended by mistake. |
+| A scan with long pending keys, three forms | | Apply down | | 3 cases | **Failed** 3 of 3: the query node ran out of heap. The control, with a bigint key, held. |
+| `killed-while-installing-a-snapshot` | | Kills | | 3 checks | Held. |
+| `replaced-store-node-keeps-its-name` | | A replaced node that lives on, or returns | | 4 checks | Held. |
+| `stuck-upload-hangs-apply`, whole | | | | | Void: `paused_store_node` gave no verdict within 200 s. |
+| `stuck-upload-hangs-apply deaf_proxy` | | A stuck upload | | 2 checks | Held. |
+| `source-leader-without-store` | | The leader loses only the store | | 1 check | Held. |
+| `attach-during-copy` | | None | | 2 checks | Held. |
+
+| how far | promises |
+|---|---|
+| **Broken** | B1 (as a stall of `applied`), D5 and B8 (bounded memory), by apply's heap. B9, D58 and D60, by the scan. |
+| Held | B2 to B6, D1 to D4, D13, D17 to D20, D23, D24, D34 to D36, D91. B1 and D5 in all other runs. |
+| In part | B10: answers, not counts of files. D6: pauses, no clock jump. D7: service went on, but its targets were not measured for single faults. D8: kills, wipes and two old disks, no power cut. D9, D10, D40, D61: recovery, not times. D11, D47, D50: the replaced store node. D12: a leader without the store, no full or slow disk. D15: no early `72000`, no look at garbage. D16, D44: no false alarm. D21, D25, D29, D30: the recorders' statements. D27: time-outs. D37: large values and keyless tables, not every type. D39: restarts and lost slots, no failover or restore. D45: memory not measured. D52: 81 PyIceberg reads. D66: only the triggers above. D84, D86: what `postgres` drew, no standby. D90: asked for, but who captured was not looked at. |
+| Not checked | B7 and D31 (no bound was reached), B11, B12, D14, D22, D26, D28, D32, D33, D38, D41 to D43, D46, D48, D49, D51, D53 to D57, D59, D62 to D65, D67 to D83, D85, D87 to D89, D92 |
+
+Two more testers (models) took the clients and the operator's tools at the same commit. Under kills and pauses, 11,235 commits and 23,706 reads held for the first, and 13,700 commits through 30 operator steps for the second. In plain use they found three wrong answers, two leaks of excluded values, tables that left the mirror after a dump, a false alarm of `verify` and a replica identity that was undone. Each has its file in [bugs](bugs).
