@@ -147,6 +147,30 @@ class MemoryIT {
         }
     }
 
+    @Test
+    void applyMergesABacklogOfLongKeys() throws Exception {
+        int rows = 500_000;
+        String path = "/some/long/path".repeat(66);
+        try (var cluster = cluster("512MB");
+                Connection source = cluster.source()) {
+            update(source, "CREATE TABLE t (url text PRIMARY KEY)");
+            cluster.mirrorAfter("applied", source).close();
+            cluster.local().kill("apply-1");
+            for (int first = 0; first < rows; first += 10_000) {
+                String lines = IntStream.range(first, first + 10_000)
+                        .mapToObj(row -> Integer.toHexString(row * 0x9E3779B1) + path + "\n")
+                        .collect(joining());
+                source.unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY t FROM STDIN", new ByteArrayInputStream(lines.getBytes(US_ASCII)));
+            }
+            cluster.mirrorAfter("live", source).close();
+            cluster.run("start", "apply-1").succeeded();
+
+            assertMirrored(cluster, source, "SELECT count(*) FROM t", String.valueOf(rows));
+        }
+    }
+
     private TestCluster cluster(String applyHeap) {
         return TestCluster.up(
                 directory,

@@ -174,7 +174,7 @@ public final class SegmentMerger {
                 fileBytes,
                 file -> rewritten.add(store(table, Segment.Kind.REWRITES, file, outputs)));
         KeyMerge blocks = new KeyMerge(
-                encoding::keys,
+                encoding,
                 pass.inputs().map(segment -> read(inputs, segment, table)).toList());
 
         boolean continued = false;

@@ -206,7 +206,7 @@ public final class IndexRunWriter {
         IndexPages part = new IndexPages(indexed);
         ParquetWriter page = newPage();
         long pageBytes = 0;
-        for (KeyMerge merge = new KeyMerge(order::keys, sorted); merge.hasNext(); ) {
+        for (KeyMerge merge = new KeyMerge(order, sorted); merge.hasNext(); ) {
             RowPicks rows = requireNonNull(merge.next()).rows();
             for (int from = 0, to = 0; from < rows.size(); from = to) {
                 for (int end = Math.min(rows.size(), from + pageRows - page.rows());

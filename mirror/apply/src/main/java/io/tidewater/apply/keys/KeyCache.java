@@ -8,6 +8,7 @@ import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.key.Key;
+import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
@@ -39,6 +40,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class KeyCache {
     private static final int CACHED_PER_TASK = 8;
 
+    /** The collector gives whole regions of this size to an array that fills half of one. */
+    private static final int REGION_BYTES = 8 << 20;
+
     private sealed interface Name {
         Extent extent();
     }
@@ -69,6 +73,7 @@ public final class KeyCache {
     public record Group(DataFile file, RowGroup rows) {}
 
     private final Workbench bench;
+    private final KeyReader decoder;
     private final KeyDisk disk;
     private final Cache<Name, Held> cache;
     private final LongAdder groupsRead = new LongAdder();
@@ -76,11 +81,16 @@ public final class KeyCache {
     public KeyCache(Workbench bench, KeyDisk disk) {
         this.disk = disk;
         this.bench = bench;
+        this.decoder = new KeyReader(bench);
         this.cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(bench.limits().keyCacheBytes())
-                .weigher((Name _, Held held) -> (int) Math.min(Integer.MAX_VALUE, 200 + held.bytes()))
+                .weigher((Name _, Held held) -> (int) Math.min(Integer.MAX_VALUE, 200 + inRegions(held.bytes())))
                 .build();
+    }
+
+    private static long inRegions(long bytes) {
+        return bytes < REGION_BYTES / 2 ? bytes : Math.ceilDiv(bytes, REGION_BYTES) * REGION_BYTES;
     }
 
     /** How many row groups and pages of key runs had to be read from the store. */
@@ -101,7 +111,7 @@ public final class KeyCache {
     public void learn(TableSchema table, DataFile file, ParquetReader reader) {
         remember(table, file, reader.index());
         for (RowGroup group : reader.index().rowGroups()) {
-            remember(new Group(file, group), group.readKeys(reader.source(), table));
+            read(table, new Group(file, group), reader.source());
         }
     }
 
@@ -128,8 +138,10 @@ public final class KeyCache {
         RoaringBitmap fresh = new RoaringBitmap();
         Optional<Key> lastKey = Optional.empty();
         for (RowGroup group : reader.index().rowGroups()) {
-            Keys keys = group.readKeys(reader.source(), table);
-            remember(new Group(file, group), keys);
+            Keys keys = decoder.read(table, group, reader.source(), decoded -> {
+                remember(new Group(file, group), decoded);
+                return decoded;
+            });
             BytesVector operations = (BytesVector) group.read(reader.source(), ChangeColumns.OPERATION);
             for (int index = 0; index < keys.size(); index++) {
                 int row = group.firstRow() + index;
@@ -224,13 +236,13 @@ public final class KeyCache {
 
     /** Gives what the function makes of each group's keys, in no order. */
     <R> List<R> withSpans(TableSchema table, List<Group> groups, BiFunction<Group, KeySpans, R> use) {
-        return visit(groups, KeyCache::name, KeyCache::keyBytes, group -> use.apply(group, spans(table, group)));
+        return visit(groups, KeyCache::name, keyBytes(table), group -> use.apply(group, spans(table, group)));
     }
 
     /** The keys of each group. They are fetched a wave at a time, as the iterator is read. */
     public Iterator<KeySpans> spans(TableSchema table, List<Group> groups) {
         return Iterators.concat(Iterators.transform(
-                Tiers.within(bench.limits().taskBytes(), groups, KeyCache::keyBytes)
+                Tiers.within(bench.limits().taskBytes(), groups, keyBytes(table))
                         .iterator(),
                 wave -> load(wave, KeyCache::name, KeySpans.class, group -> spans(table, group))
                         .iterator()));
@@ -239,19 +251,23 @@ public final class KeyCache {
     private KeySpans spans(TableSchema table, Group group) {
         return held(name(group), KeySpans.class)
                 .or(() -> disk.read(KeyDisk.Owner.of(group.file()), group.rows().index())
-                        .map(bytes -> KeyPage.decode(bytes).spans()))
+                        .map(bytes -> decoder.page(bytes).spans()))
                 .orElseGet(() -> {
                     groupsRead.increment();
-                    return remember(group, group.rows().readKeys(source(group.file()), table));
+                    return read(table, group, source(group.file()));
                 });
+    }
+
+    private KeySpans read(TableSchema table, Group group, ByteSource file) {
+        return decoder.read(table, group.rows(), file, keys -> remember(group, keys));
     }
 
     private KeyPage page(KeyPage.Place place) {
         return held(new PageAt(place.extent()), KeyPage.class)
-                .or(() -> fromDisk(place.extent()).map(KeyPage::decode))
+                .or(() -> fromDisk(place.extent()).map(decoder::page))
                 .orElseGet(() -> {
                     groupsRead.increment();
-                    KeyPage page = KeyPage.decode(place.extent().read(bench.environment(), bench.store()));
+                    KeyPage page = decoder.page(place.extent().read(bench.environment(), bench.store()));
                     cache.put(new PageAt(place.extent()), new Held(page, page.retainedBytes()));
                     return page;
                 });
@@ -266,8 +282,16 @@ public final class KeyCache {
         return 4L * file.indexLength();
     }
 
-    private static long keyBytes(Group group) {
-        return group.file().groupBytes() / 2;
+    /** The most heap that a group's keys take once decoded. Those with strings may be all of their rows. */
+    static ToLongFunction<Group> keyBytes(TableSchema table) {
+        return KeyEncoding.of(table).isFixedWidth()
+                ? group -> group.file().groupBytes() / 2
+                : group -> keyBytes(group.file());
+    }
+
+    /** The same for any group of a file whose key has strings. */
+    public static long keyBytes(DataFile file) {
+        return inRegions(file.groupBytes());
     }
 
     /**

@@ -1,9 +1,11 @@
 package io.tidewater.apply.keys;
 
+import com.google.common.collect.Iterators;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
+import io.tidewater.table.key.LongKeys;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
@@ -11,6 +13,7 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.table.vector.RowBlock;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -44,6 +47,11 @@ record KeyPage(KeySpans spans, long[] fileIds) {
                         spans.starts().vectors().stream(),
                         Stream.of(longs(spans.lengths()), LongVector.of(fileIds), longs(spans.firstRows())))
                 .toList());
+    }
+
+    /** See {@link LongKeys#pieces}. */
+    Iterator<KeyPage> pieces() {
+        return Iterators.transform(LongKeys.pieces(block(), spans.starts().vectors()), KeyPage::of);
     }
 
     /** Only the rows that are live in these files, by id. */

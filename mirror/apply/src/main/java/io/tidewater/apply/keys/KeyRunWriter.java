@@ -7,7 +7,9 @@ import com.google.common.collect.Lists;
 import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyMerge;
+import io.tidewater.table.key.LongKeys;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
@@ -28,6 +30,9 @@ import java.util.stream.Stream;
 public final class KeyRunWriter {
     /** Small, since a lookup of one key fetches a whole page. */
     private static final int PAGE_SPANS = 1024;
+
+    /** Long keys end a page sooner. */
+    private static final int PAGE_KEY_BYTES = 1 << 20;
 
     private static final int READ_AHEAD = 16;
 
@@ -57,33 +62,44 @@ public final class KeyRunWriter {
                 .toList();
         Map<Long, Mask> deletes = Masks.of(bench, vectors, covered);
         List<Iterator<RowBlock>> streams = Stream.concat(
-                        fileRuns.stream().map(run -> pages(table.schema(), run)),
+                        fileRuns.stream()
+                                .map(run -> pages(
+                                        table.schema(), run, bench.limits().taskBytes() / fileRuns.size())),
                         keyRuns.stream().map(this::pages))
-                .map(pages ->
-                        Iterators.transform(pages, page -> page.liveIn(deletes).block()))
+                .map(pages -> Iterators.transform(
+                        Iterators.concat(Iterators.transform(pages, KeyPage::pieces)),
+                        page -> page.liveIn(deletes).block()))
                 .toList();
         List<RowBlock> waiting = new ArrayList<>();
         int spans = 0;
+        long keyBytes = 0;
         for (KeyMerge merge = new KeyMerge(KeyPage::keys, streams); merge.hasNext(); ) {
-            waiting.add(requireNonNull(merge.next()).rows().block());
+            KeyMerge.Merged merged = requireNonNull(merge.next());
+            waiting.add(merged.rows().block());
+            keyBytes += LongKeys.stringBytes(
+                    merged.keys().vectors(), 0, merged.keys().size());
             spans += waiting.getLast().size();
-            if (spans >= PAGE_SPANS || !merge.hasNext()) {
+            if (spans >= PAGE_SPANS || keyBytes >= PAGE_KEY_BYTES || !merge.hasNext()) {
                 RowBlock block = RowBlock.concat(waiting);
-                int pages = Math.max(1, spans / PAGE_SPANS);
+                int pages = Math.clamp(Math.max(spans / PAGE_SPANS, keyBytes / PAGE_KEY_BYTES), 1, spans);
                 for (long page = 0; page < pages; page++) {
                     add(KeyPage.of(block.slice((int) (spans * page / pages), (int) (spans * (page + 1) / pages))));
                 }
                 waiting.clear();
                 spans = 0;
+                keyBytes = 0;
             }
         }
         endPart();
         return new KeyRun(covered.stream().map(TargetFile::id).toList(), parts);
     }
 
-    private Iterator<KeyPage> pages(TableSchema table, List<TargetFile> run) {
+    private Iterator<KeyPage> pages(TableSchema table, List<TargetFile> run, long share) {
+        long budget = KeyEncoding.of(table).isFixedWidth() ? Long.MAX_VALUE : share;
         return Iterators.concat(Iterators.transform(run.iterator(), file -> {
-            List<List<KeyCache.Group>> waves = Lists.partition(cache.groups(table, file.file()), READ_AHEAD);
+            List<List<KeyCache.Group>> waves = Lists.partition(
+                    cache.groups(table, file.file()),
+                    Math.clamp(budget / KeyCache.keyBytes(file.file()), 1, READ_AHEAD));
             return Iterators.transform(
                     Iterators.concat(Iterators.transform(waves.iterator(), wave -> cache.spans(table, wave))),
                     spans -> KeyPage.of(spans, file.id()));

@@ -103,8 +103,13 @@ public final class KeyStocker {
                         Iterators.singletonIterator(index),
                         Iterators.transform(
                                 groups.iterator(),
-                                group -> KeyPage.of(KeySpans.of(group.readKeys(keys, table), group.firstRow()), 0)
-                                        .encode())));
+                                group -> new KeyReader(bench)
+                                        .read(
+                                                table,
+                                                group,
+                                                keys,
+                                                decoded -> KeyPage.of(KeySpans.of(decoded, group.firstRow()), 0)
+                                                        .encode()))));
     }
 
     private void stock(KeyRun.Part part) {

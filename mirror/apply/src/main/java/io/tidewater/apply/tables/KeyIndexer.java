@@ -9,6 +9,7 @@ import io.tidewater.apply.keys.KeyRunWriter;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
@@ -114,7 +115,23 @@ public final class KeyIndexer {
                         .toList())
                 .filter(overlapping -> overlapping.size() > 1)
                 .findFirst();
-        return chosen.isPresent() && write(table, chosen.get(), List.of());
+        return chosen.isPresent() && write(table, fitting(table, chosen.get()), List.of());
+    }
+
+    /** A merge holds the keys of a row group of each run. It takes two runs at least, and leaves the rest to the next. */
+    private List<Run> fitting(TableState table, List<Run> runs) {
+        if (KeyEncoding.of(table.schema()).isFixedWidth()) {
+            return runs;
+        }
+        List<Run> first = Tiers.within(
+                        bench.limits().taskBytes(),
+                        runs,
+                        run -> run.files().stream()
+                                .mapToLong(file -> KeyCache.keyBytes(file.file()))
+                                .max()
+                                .orElseThrow())
+                .getFirst();
+        return runs.subList(0, Math.max(2, first.size()));
     }
 
     private boolean mergeRuns(TableState table) {

@@ -59,7 +59,7 @@ record Rewrite(TableSchema table, List<TargetFile> inputs) {
                         file -> liveRows(files.open(file.file()), vectors.mask(file.deletes())))))
                 .toList();
         return bench.merge(inputs.stream().mapToLong(input -> input.file().groupBytesWith(table.columns())), () -> {
-            new KeyMerge(KeyEncoding.of(table)::keys, streams).forEachRemaining(merged -> writer.append(merged.rows()));
+            new KeyMerge(KeyEncoding.of(table), streams).forEachRemaining(merged -> writer.append(merged.rows()));
             writer.endFile();
             return new Result(this, placed);
         });

@@ -1,5 +1,6 @@
 package io.tidewater.apply.work;
 
+import io.tidewater.table.key.LongKeys;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
@@ -41,9 +42,13 @@ public final class Inputs {
         return file.length() <= WINDOW_BYTES ? file.length() : 0;
     }
 
-    /** The further heap that it takes while these columns are being read. */
+    /** The further heap that it takes while these columns are being read and merged. */
     public static long openBytes(DataFile file, List<Column> columns) {
-        return file.groupBytesWith(columns) + (file.length() <= WINDOW_BYTES ? 0 : (long) WINDOW_BYTES);
+        boolean longKeys =
+                Math.max(file.keys().min().bytes().length, file.keys().max().bytes().length) > LongKeys.SHORT_BYTES;
+        return file.groupBytesWith(columns)
+                + (longKeys ? LongKeys.mergeBytes(file.groupBytes()) : 0)
+                + (file.length() <= WINDOW_BYTES ? 0 : (long) WINDOW_BYTES);
     }
 
     public static Extent extent(DataFile file) {

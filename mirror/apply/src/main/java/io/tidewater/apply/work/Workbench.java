@@ -8,6 +8,8 @@ import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
+import io.tidewater.table.key.LongKeys;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.state.Extent;
 import java.time.Duration;
 import java.util.List;
@@ -27,10 +29,14 @@ public final class Workbench {
     /** At S3's delays, about the 5,500 reads a second that it promises for one prefix. */
     private static final int PARALLEL_LOOKUPS = 180;
 
+    /** More than the short keys of any row group take, in any form. */
+    private static final int LIGHT_KEY_BYTES = 2 * LongKeys.SHORT_BYTES * ParquetWriter.ROW_GROUP_ROWS;
+
     private final Environment environment;
     private final ObjectStore store;
     private final Limits limits;
     private final Turn hugeRows = new Turn(this);
+    private final Turn longKeys = new Turn(this);
 
     public Workbench(Environment environment, ObjectStore store, Limits limits) {
         this.environment = environment;
@@ -53,6 +59,15 @@ public final class Workbench {
     /** A huge value, or a very wide row group, is copied several times on its way through a merge, so the node runs one such merge at a time. */
     public <R> R merge(LongStream groupBytes, Supplier<R> work) {
         return groupBytes.anyMatch(bytes -> bytes > limits.taskBytes() / 3) ? hugeRows.take(work) : work.get();
+    }
+
+    /** The keys of a row group are copied several times as they are decoded, so the node decodes long ones a group at a time. */
+    public <R> R copyKeys(long bytes, Supplier<R> work) {
+        return isHeavyForKeys(bytes) ? longKeys.take(work) : work.get();
+    }
+
+    public static boolean isHeavyForKeys(long bytes) {
+        return bytes > LIGHT_KEY_BYTES;
     }
 
     /** Runs a task that mostly computes for each item, {@link Limits#parallelism} at a time, and keeps their order. */

@@ -14,6 +14,7 @@ import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
+import io.tidewater.table.key.LongKeys;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.SortedChanges;
 import io.tidewater.table.parquet.ByteRange;
@@ -46,6 +47,9 @@ public final class TableView {
     public static final int MASKS_AHEAD = MaskHistory.KEPT - 3;
 
     private static final int FILES_AHEAD = 16;
+
+    /** The cache cannot free the keys that a stretch holds. Beyond so many bytes of long ones, it holds none. */
+    private static final int MAX_LONG_KEY_BYTES = 1 << 20;
 
     /** A lookup reads one group of a larger file, and would pay for all with its filter. */
     private static final int MAX_FILTERED_ROWS = 16 * ParquetWriter.ROW_GROUP_ROWS;
@@ -160,13 +164,26 @@ public final class TableView {
         return makers.stream().map(maker -> maker.apply(bytes)).toList();
     }
 
-    /** The keys of later segments that can replace rows of some groups of a file, which are in order. May read the store. */
-    private List<Keys> rewritesOf(List<Group> groups) {
+    /**
+     * The keys of later segments that can replace rows of some groups of a file, which are in order. Null if they are too
+     * long to hold. May read the store.
+     */
+    private @Nullable List<Keys> rewritesOf(List<Group> groups) {
         Part part = groups.getFirst().part();
         List<Keys> probes = new ArrayList<>();
         KeyRange all = groups.getFirst().keys().span(groups.getLast().keys());
         if (!(part instanceof Part.Feed)) {
-            forEachRewrite(part, all, appliedBatch, later -> probes.add(later.keys(schema)));
+            List<CachedGroup> later = new ArrayList<>();
+            forEachRewrite(part, all, appliedBatch, later::add);
+            long longBytes = 0;
+            for (CachedGroup group : later) {
+                Keys keys = group.keys(schema);
+                longBytes += LongKeys.excessBytes(keys.vectors(), keys.size());
+                if (longBytes > MAX_LONG_KEY_BYTES) {
+                    return null;
+                }
+                probes.add(keys);
+            }
         }
         return reaching(probes, all);
     }

@@ -15,6 +15,7 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
@@ -45,6 +46,20 @@ public final class KeyEncoding {
     /** For blocks that start with the table's columns. */
     public static KeyEncoding of(TableSchema table) {
         return new KeyEncoding(table.columns(), table.keyColumnIds());
+    }
+
+    /** Whether no column of the key is text or binary. */
+    public boolean isFixedWidth() {
+        return fixedWidth;
+    }
+
+    /** See {@link LongKeys#pieces}. */
+    Iterator<RowBlock> pieces(RowBlock block) {
+        return LongKeys.pieces(
+                block,
+                fixedWidth
+                        ? List.of()
+                        : Arrays.stream(indexes).mapToObj(block::column).toList());
     }
 
     public Keys keys(RowBlock block) {
@@ -146,7 +161,14 @@ public final class KeyEncoding {
 
     private Keys variableKeys(List<? extends ColumnVector> keyColumns) {
         int size = keyColumns.getFirst().size();
-        ByteOutput out = new ByteOutput(size * 16);
+        // Only zeros in the strings can make it grow, which would double it.
+        long capacity = LongKeys.stringBytes(keyColumns, 0, size);
+        for (int i = 0; i < types.size(); i++) {
+            OptionalInt fixed = fixedBytes(types.get(i));
+            capacity += (long) size
+                    * (fixed.isEmpty() ? 2 : keyColumns.get(i) instanceof LongVector ? fixed.getAsInt() : 0);
+        }
+        ByteOutput out = new ByteOutput(Math.toIntExact(capacity));
         int[] offsets = new int[size + 1];
         for (int row = 0; row < size; row++) {
             for (int i = 0; i < types.size(); i++) {

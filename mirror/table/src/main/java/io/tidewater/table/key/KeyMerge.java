@@ -1,6 +1,7 @@
 package io.tidewater.table.key;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
@@ -26,6 +27,16 @@ public final class KeyMerge extends AbstractIterator<KeyMerge.Merged> {
 
     private record Part(Head head, int end) {}
 
+    /** It takes blocks with {@link LongKeys} a piece at a time. */
+    public KeyMerge(KeyEncoding encoding, List<? extends Iterator<RowBlock>> streams) {
+        this(
+                encoding::keys,
+                streams.stream()
+                        .map(blocks -> Iterators.concat(Iterators.transform(blocks, encoding::pieces)))
+                        .toList());
+    }
+
+    /** For blocks that are small already. It holds up to four copies of their keys. */
     public KeyMerge(Function<RowBlock, Keys> keysOf, List<? extends Iterator<RowBlock>> streams) {
         this.keysOf = keysOf;
         this.streams = List.copyOf(streams);

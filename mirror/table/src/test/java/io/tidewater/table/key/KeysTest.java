@@ -9,6 +9,7 @@ import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.schema.Values;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks keys of one to three columns of any types against plain comparisons of their values. */
@@ -116,6 +118,32 @@ class KeysTest {
                 .isEqualTo(wanted.size());
         assertThat((hiddenRows.length == 0) || all.take(probes).anyIn(KeyRange.of(all.take(rows))))
                 .isTrue();
+    }
+
+    /** Each key is there six times, so that some straddle the pieces. */
+    @ParameterizedTest
+    @CsvSource({"59, 3000, 6000", "1000, 1, 400"})
+    void mergesLongKeysInPiecesAndShortOnesInWholeBlocks(int padding, int leastLargest, int mostLargest) {
+        List<Column> columns = List.of(
+                new Column(1, "k", ColumnType.of(Kind.TEXT), false),
+                new Column(2, "v", ColumnType.of(Kind.BIGINT), false));
+        List<Iterator<RowBlock>> streams = IntStream.range(0, 2)
+                .mapToObj(stream -> List.of(RowBlock.of(
+                                BytesVector.of(IntStream.range(0, 3000)
+                                        .mapToObj(row -> (10_000 + row / 3) + "x".repeat(padding))
+                                        .toArray(String[]::new)),
+                                LongVector.of(LongStream.range(0, 3000)
+                                        .map(row -> row / 3 * 6 + 3L * stream + row % 3)
+                                        .toArray())))
+                        .iterator())
+                .toList();
+        List<RowBlock> merged = new ArrayList<>();
+        new KeyMerge(new KeyEncoding(columns, List.of(1)), streams)
+                .forEachRemaining(next -> merged.add(next.rows().block()));
+
+        assertThat(((LongVector) RowBlock.concat(merged).column(1)).values())
+                .isEqualTo(LongStream.range(0, 6000).toArray());
+        assertThat(merged.stream().mapToInt(RowBlock::size).max().orElseThrow()).isBetween(leastLargest, mostLargest);
     }
 
     @ParameterizedTest
