@@ -1,6 +1,7 @@
 package io.tidewater.dialect;
 
 import io.tidewater.pgwire.codec.InputStyle;
+import io.tidewater.pgwire.codec.OwnAbbreviations;
 import io.tidewater.pgwire.session.Convention;
 import java.time.ZoneId;
 import java.util.Map;
@@ -17,7 +18,12 @@ public record Conventions(Times times, Times literals, Map<Convention, String> u
 
     /** PostgreSQL's defaults, in some zone. */
     public static Conventions usual(ZoneId zone) {
-        var times = new Times(zone, InputStyle.USUAL);
+        var times = new Times(
+                zone,
+                new InputStyle(
+                        InputStyle.USUAL.order(),
+                        InputStyle.USUAL.intervals(),
+                        OwnAbbreviations.ofSetting(zone.getId())));
         return new Conventions(times, times, Map.of(), false);
     }
 

@@ -59,6 +59,10 @@ final class DuckDbMirror implements AutoCloseable {
     }
 
     Answer answer(Probe probe, ZoneId zone) {
+        return answer(probe, zone, 15);
+    }
+
+    Answer answer(Probe probe, ZoneId zone, int sourceVersion) {
         try {
             int[] marks = {0};
             String sql = probe.parameters().isEmpty()
@@ -71,6 +75,11 @@ final class DuckDbMirror implements AutoCloseable {
                 @Override
                 public Optional<Relation> relation(String schema, String name) {
                     return Optional.ofNullable(tables.get(name));
+                }
+
+                @Override
+                public int sourceVersion() {
+                    return sourceVersion;
                 }
 
                 @Override

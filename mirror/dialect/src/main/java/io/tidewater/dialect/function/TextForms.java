@@ -81,6 +81,7 @@ public final class TextForms {
             return read(functions, Expr.text(text), type);
         }
         ConventionRules.checkReading(conventions, type);
+        AbbreviationRules.checkLiteral(functions, text, type);
         UnaryOperator<String> respell = !readsAnyNumeral(functions, scalar) || hasPlainElements(type)
                 ? each -> times.style().respell(each, ConventionRules.styledAs(scalar))
                 : scalar.is(Kind.OID) ? Numerals::respellOid : Numerals::respell;
@@ -97,7 +98,8 @@ public final class TextForms {
 
     static Expr read(Functions functions, Expr given, SqlType type) {
         ConventionRules.checkReading(functions.conventions(), type);
-        Expr text = withPlainNumerals(functions, ConventionRules.respelled(functions, given, type), type);
+        Expr checked = AbbreviationRules.input(functions, given, type);
+        Expr text = withPlainNumerals(functions, ConventionRules.respelled(functions, checked, type), type);
         return switch (type.kind()) {
             case TEXT, VARCHAR, BPCHAR -> Core.relabel(text, type);
             case ENUM -> EnumFunctions.read(functions, text, type);

@@ -89,7 +89,10 @@ final class TimeFieldFunctions {
         table.scalar("date_trunc(text, timestamptz, text)")
                 .by(site -> truncate(
                         site,
-                        site.call("#region", TimeOperators.zone(site, site.at(2), site.at(1))),
+                        site.call(
+                                "#region",
+                                TimeOperators.zone(
+                                        site, AbbreviationRules.region(site.functions(), site.at(2)), site.at(1))),
                         site.at(1),
                         SqlType.TIMESTAMPTZ));
         table.scalar("#region(text) text").java((String zone) -> TimeZones.regionOf(zone));

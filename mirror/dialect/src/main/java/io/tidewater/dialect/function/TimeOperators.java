@@ -36,6 +36,7 @@ final class TimeOperators {
         table.scalar("timezone(T, timestamp)")
                 .over("text interval")
                 .by(site -> toInstant(site.functions(), site.at(1), zone(site, site.at(0), site.at(1))));
+        AbbreviationRules.define(table);
         moments(table);
         intervals(table);
     }
@@ -132,7 +133,8 @@ final class TimeOperators {
     }
 
     /** The id of a zone. As in PostgreSQL, one that differs by row is only checked where there is a time to convert. */
-    static Expr zone(Site site, Expr zone, Expr time) {
+    static Expr zone(Site site, Expr given, Expr time) {
+        Expr zone = AbbreviationRules.zone(site.functions(), given);
         return zone.isKnownEarly()
                 ? site.call("#zone", zone)
                 : site.inline(

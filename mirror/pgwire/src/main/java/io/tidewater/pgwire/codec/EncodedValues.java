@@ -76,6 +76,7 @@ public final class EncodedValues implements Values {
 
     @Override
     public void read(int index, DataType target, Datum into) {
+        checkAbbreviations(index);
         if (isNull(index)) {
             into.setNull();
         } else if (!binary[index] && style.affects(type(index))) {
@@ -83,6 +84,16 @@ public final class EncodedValues implements Values {
             Codecs.cast(style.respell(text, type(index)), type(index), target, zone, into);
         } else {
             Codecs.decode(type(index), binary[index], bytes, offsets[index], lengths[index], target, zone, into);
+        }
+    }
+
+    private void checkAbbreviations(int index) {
+        if (!style.abbreviations().isEmpty()
+                && (type(index) == PgType.TIMESTAMPTZ || type(index) == PgType.TIMESTAMPTZ_ARRAY)
+                && !binary[index]
+                && !isNull(index)
+                && rules.get().version() >= OwnAbbreviations.SINCE) {
+            style.abbreviations().checkText(new String(bytes, offsets[index], lengths[index], StandardCharsets.UTF_8));
         }
     }
 

@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** How a session's styles change the meaning of text. The codecs read only the usual ones, so text is respelled for them. */
-public record InputStyle(DateStyle.Order order, IntervalStyle intervals) {
+public record InputStyle(DateStyle.Order order, IntervalStyle intervals, OwnAbbreviations abbreviations) {
     public static final InputStyle USUAL = new InputStyle(DateStyle.Order.MDY, IntervalStyle.POSTGRES);
 
     private static final List<PgType> DATED = List.of(PgType.DATE, PgType.TIME, PgType.TIMESTAMP, PgType.TIMESTAMPTZ);
     private static final Pattern YEAR_LAST = Pattern.compile("(?<![\\d/.:-])(\\d{1,2})([-/.])0*(\\d{1,8})\\2(\\d{3,})");
     private static final Pattern ONE_SIGN = Pattern.compile("[\\s@]*-((?:[^+-]|(?<=\\d)-)*)");
+
+    public InputStyle(DateStyle.Order order, IntervalStyle intervals) {
+        this(order, intervals, OwnAbbreviations.NONE);
+    }
 
     /** Whether some text for the type means something else than it usually does. */
     public boolean affects(PgType type) {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /** Time zone names as PostgreSQL reads them. */
 public final class TimeZones {
     private static final Pattern POSIX =
-            Pattern.compile("(?:[A-Za-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
+            Pattern.compile("([A-Za-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
     private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,4})?");
     private static final Map<String, String> NAMES = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -65,6 +65,14 @@ public final class TimeZones {
         return name;
     }
 
+    /** What a POSIX offset such as {@code IST-5:30} or {@code <+05>-05} calls itself. */
+    static Optional<String> abbreviationIn(String name) {
+        return Optional.of(POSIX.matcher(name))
+                .filter(Matcher::matches)
+                .map(posix -> posix.group(1))
+                .map(quoted -> quoted.replaceAll("[<>]", ""));
+    }
+
     private static Optional<ZoneId> regionOrOffset(String name) {
         String region = NAMES.get(name);
         if (region != null) {
@@ -75,11 +83,11 @@ public final class TimeZones {
             return Optional.empty();
         }
         int seconds = 0;
-        for (int group = 2; group <= 4; group++) {
+        for (int group = 3; group <= 5; group++) {
             seconds = seconds * 60 + (posix.group(group) == null ? 0 : Integer.parseInt(posix.group(group)));
         }
         return seconds > ZoneOffset.MAX.getTotalSeconds()
                 ? Optional.empty()
-                : Optional.of(ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds));
+                : Optional.of(ZoneOffset.ofTotalSeconds(posix.group(2).equals("-") ? seconds : -seconds));
     }
 }

@@ -10,6 +10,7 @@ import io.tidewater.pgwire.SqlState;
 import io.tidewater.pgwire.codec.DateStyle;
 import io.tidewater.pgwire.codec.InputStyle;
 import io.tidewater.pgwire.codec.IntervalStyle;
+import io.tidewater.pgwire.codec.OwnAbbreviations;
 import io.tidewater.pgwire.codec.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -78,7 +79,9 @@ public final class SessionSettings {
                     values,
                     TimeZones.ofSetting(known.apply("timezone", "UTC")),
                     new InputStyle(
-                            dateStyle(values).order(), IntervalStyle.named(known.apply("intervalstyle", "postgres"))),
+                            dateStyle(values).order(),
+                            IntervalStyle.named(known.apply("intervalstyle", "postgres")),
+                            OwnAbbreviations.ofSetting(known.apply("timezone", "UTC"))),
                     SettingValues.parseDuration(get.apply("statement_timeout")),
                     SettingValues.parseDuration(get.apply("idle_in_transaction_session_timeout")),
                     new TransactionMode(
