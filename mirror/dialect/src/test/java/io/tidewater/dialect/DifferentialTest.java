@@ -370,6 +370,9 @@ class DifferentialTest {
                 "a[0], a[0:0], array_lower(a, 1), a = v::int2[], a @> '{7}', array_position(a, 7::int2)",
                 "array_remove(a, 7::int2), array_replace(v, 7::int2, 1::int2)",
                 "'10'::oidvector::oid[] < '9 1'::oidvector::oid[], array_dims(''::oidvector), ''::oidvector::oid[]",
+                "array_length(''::oidvector::oid[], 1), array_dims(''::int2vector::int2[]), array_upper(a, 1)",
+                "array_length(''::oidvector::text[], 1), array_length(array_remove('7'::int2vector::int2[], 7::int2), 1)",
+                "a = array_remove(a, 9::int2), coalesce(a, v), ''::oidvector::oid[]::text",
                 "unnest(either), cardinality(either), 7 = ANY (either), either @> '{7}', array_to_string(a || a, ',')"
             })
     void anArrayFromAVectorStartsAtZero(String values) {

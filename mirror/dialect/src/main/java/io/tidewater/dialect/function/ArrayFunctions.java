@@ -39,7 +39,20 @@ public final class ArrayFunctions {
 
     /** An array that was made from the elements of another, with that one's first subscript. */
     public static Expr startingAs(Expr source, Expr array) {
-        return startingAt(source.type().start(), array);
+        return startingAt(source.type().start().rebuilt(), array);
+    }
+
+    /** The same for a cast, which leaves a vector as it is unless it converts the elements. */
+    static Expr castFrom(Expr source, Expr array) {
+        return hasDimension(source.type())
+                        && source.type().element().equals(array.type().element())
+                ? startingAt(Start.VECTOR, array)
+                : startingAs(source, array);
+    }
+
+    /** Unlike an array, an empty vector has a dimension. */
+    private static boolean hasDimension(SqlType type) {
+        return type.isVector() || type.start() == Start.VECTOR;
     }
 
     private static Expr startingAt(Start start, Expr array) {
@@ -58,7 +71,7 @@ public final class ArrayFunctions {
         table.scalar("#subscript(E[], int4)").by(site -> element(site.at(0), fromOne(site, 1)));
         table.scalar("#first(E[])").by(site -> switch (site.at(0).type().start()) {
             case ONE -> Expr.integer(1);
-            case ZERO -> Expr.integer(0);
+            case ZERO, VECTOR -> Expr.integer(0);
             case EITHER -> site.inline("\"#unknown_first\"(cardinality($1))");
         });
         table.scalar("#unknown_first(int4) int4").java((Long length) -> {
@@ -77,8 +90,7 @@ public final class ArrayFunctions {
         // The array is read for any dimension, since that is what refuses one that has several.
         table.scalar("array_length(E[], int4)")
                 .by(site -> site.inline(
-                        // Unlike an array, an empty vector has a dimension.
-                        site.at(0).type().isVector()
+                        hasDimension(site.at(0).type())
                                 ? "CASE WHEN $2 = 1 THEN cardinality($1) END"
                                 : "nullif(cardinality($1) * ($2 = 1)::int4, 0)"));
         table.scalar("array_lower(E[], int4)").as("array_length($1, $2) * 0 + \"#first\"($1)");

@@ -85,7 +85,7 @@ public final class Casts {
         } else if (source == Kind.ARRAY && target == Kind.ARRAY) {
             Expr elements = Expr.Each.of(value, element -> toExactly(functions, element, to.element()));
             return to.start() == SqlType.Start.ONE
-                    ? ArrayFunctions.startingAs(value, elements)
+                    ? ArrayFunctions.castFrom(value, elements)
                     : Core.relabel(elements, to);
         } else if (target.isString() || target == Kind.CHAR) {
             return toText(functions, value, to);

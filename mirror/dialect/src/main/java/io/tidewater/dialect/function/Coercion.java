@@ -66,7 +66,9 @@ public final class Coercion {
         }
         List<SqlType.Start> starts =
                 types.stream().map(SqlType::start).distinct().toList();
-        return common.startingAt(starts.size() == 1 ? starts.getFirst() : SqlType.Start.EITHER);
+        boolean fromZero = starts.stream().allMatch(start -> start.rebuilt() == SqlType.Start.ZERO);
+        return common.startingAt(
+                starts.size() == 1 ? starts.getFirst() : fromZero ? SqlType.Start.ZERO : SqlType.Start.EITHER);
     }
 
     /**

@@ -198,8 +198,10 @@ public final class TextForms {
                     yield functions.call("#print_vector", texts);
                 }
                 Expr braced = functions.call("#print_array", texts, delimiter(type));
-                yield type.start() == SqlType.Start.ZERO
-                        ? functions.inline("coalesce(array_dims($1) || '=', '') || $2", List.of(value, braced))
+                yield type.start().rebuilt() == SqlType.Start.ZERO
+                        ? functions.inline(
+                                "coalesce(array_dims($1) || '=', '') || $2",
+                                List.of(ArrayFunctions.startingAs(value, value), braced))
                         : braced;
             }
             case RECORD -> {

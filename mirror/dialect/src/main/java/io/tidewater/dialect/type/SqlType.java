@@ -49,7 +49,14 @@ public record SqlType(
         /** Of a vector, and of an array that is cast from one. */
         ZERO,
         /** Where both kinds of arrays have met. */
-        EITHER
+        EITHER,
+        /** As {@link #ZERO}, of a vector that is cast to an array of its own elements. Even empty, it has a dimension. */
+        VECTOR;
+
+        /** Of an array that is built anew from one with this start. */
+        public Start rebuilt() {
+            return this == VECTOR ? ZERO : this;
+        }
     }
 
     private SqlType(Kind kind, int precision, int scale, List<Field> members) {
