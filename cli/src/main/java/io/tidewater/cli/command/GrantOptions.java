@@ -1,6 +1,7 @@
 package io.tidewater.cli.command;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.table.access.Grants;
@@ -10,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,16 @@ import picocli.CommandLine.Parameters;
 /** The user, and the tables and feeds, that a {@link UserCommand} is about. */
 final class GrantOptions {
     private static final String FEED_SUFFIX = "$changes";
+    private static final int ATTEMPTS = 20;
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    interface Listing {
+        List<Table> get() throws SQLException;
+    }
+
+    interface Doubt {
+        boolean concerns(Table table) throws SQLException;
+    }
 
     record Table(int id, String schema, String name, boolean restricted) {
         String fullName() {
@@ -61,7 +73,40 @@ final class GrantOptions {
 
     /** Asks the mirror only if a name must be looked up, so that {@code --all} works while no query node does. */
     List<Table> known(ClusterConfig config) throws SQLException {
-        return names.isEmpty() && schemas.isEmpty() ? List.of() : mirroredTables(config);
+        if (names.isEmpty() && schemas.isEmpty()) {
+            return List.of();
+        }
+        try (Connection live = connect(config)) {
+            return settled(() -> mirroredTables(live), table -> NameDoubts.isInDoubt(live, table), POLL);
+        }
+    }
+
+    /** The mirror's tables, once the name of none that is named is in doubt. After ordinary DDL that takes a moment. */
+    List<Table> settled(Listing listing, Doubt doubt, Duration poll) throws SQLException {
+        for (int attempt = 1; ; attempt++) {
+            List<Table> known = listing.get();
+            List<Table> named = namedAmong(known);
+            boolean doubted = false;
+            for (Table table : named) {
+                doubted |= doubt.concerns(table);
+            }
+            // A doubt may have ended with a rename just after the first listing.
+            if (!doubted && named.equals(namedAmong(listing.get()))) {
+                return known;
+            } else if (attempt == ATTEMPTS) {
+                throw new UserError(
+                        "One of %s is being copied or described again, and may have another name in PostgreSQL. Try again once it can be read, or use --schema or --all."
+                                .formatted(String.join(", ", names)));
+            }
+            Environment.SYSTEM.sleep(poll);
+        }
+    }
+
+    private List<Table> namedAmong(List<Table> known) {
+        return names.stream()
+                .flatMap(name -> find(known, name, "").or(() -> find(known, name, FEED_SUFFIX)).stream())
+                .flatMap(id -> known.stream().filter(table -> table.id == id))
+                .toList();
     }
 
     Grants toGrant(List<Table> known) {
@@ -167,10 +212,19 @@ final class GrantOptions {
                 .flatMap(part -> part);
     }
 
-    /** Not from {@code tidewater.views}, which translates every view. */
     static List<Table> mirroredTables(ClusterConfig config) throws SQLException {
-        try (Connection live = DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("live", 0));
-                Statement statement = live.createStatement();
+        try (Connection live = connect(config)) {
+            return mirroredTables(live);
+        }
+    }
+
+    private static Connection connect(ClusterConfig config) throws SQLException {
+        return DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("live", 0));
+    }
+
+    /** Not from {@code tidewater.views}, which translates every view. */
+    private static List<Table> mirroredTables(Connection live) throws SQLException {
+        try (Statement statement = live.createStatement();
                 ResultSet rows = statement.executeQuery("""
                         SELECT first_id, schema, name, restriction IS NOT NULL FROM pg_tidewater.tables
                         UNION ALL SELECT id, schema, name, restricted FROM pg_catalog.tidewater_view_ids""")) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Selection;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,30 @@ class GrantOptionsTest {
         }
         options.names = List.of("sales.t");
         assertThat(options.toGrant(known).tables().tableIds()).containsExactly(3);
+    }
+
+    @Test
+    void aNameInDoubtIsRefused() throws SQLException {
+        var a = new GrantOptions.Table(1, "public", "a", false);
+        List<GrantOptions.Table> known = List.of(a, new GrantOptions.Table(2, "public", "b", false));
+        for (String name : List.of("a", "a$changes")) {
+            options.names = List.of("b", name);
+            assertThatThrownBy(() -> options.settled(() -> known, a::equals, Duration.ZERO))
+                    .hasMessageContaining("may have another name");
+        }
+        options.names = List.of("b");
+        assertThat(options.settled(() -> known, a::equals, Duration.ZERO)).isEqualTo(known);
+    }
+
+    @Test
+    void aDoubtThatEndsWithARenameLeadsToTheNewHolderOfTheName() throws SQLException {
+        List<GrantOptions.Table> after = List.of(new GrantOptions.Table(2, "public", "a", false));
+        var stale = List.of(List.of(new GrantOptions.Table(1, "public", "a", false)))
+                .iterator();
+        options.names = List.of("a");
+
+        assertThat(options.settled(() -> stale.hasNext() ? stale.next() : after, _ -> false, Duration.ZERO))
+                .isEqualTo(after);
     }
 
     private static Grants byName(Integer... ids) {
