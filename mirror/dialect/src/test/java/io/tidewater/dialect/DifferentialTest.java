@@ -404,6 +404,24 @@ class DifferentialTest {
         assertThat(DuckDbMirror.typeOrState("SELECT ('ab'::name)[1]")).isEqualTo("0A000");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), count(DISTINCT k) FROM w o WHERE EXISTS (SELECT FROM (SELECT id, row_number() OVER (PARTITION BY k ORDER BY day) n FROM w) x WHERE x.id = o.id AND n = 1)",
+                "SELECT count(*) FROM w o WHERE EXISTS (SELECT FROM (SELECT id FROM w ORDER BY day LIMIT 100) x WHERE x.id = o.id)",
+                "SELECT count(*) FROM w o WHERE EXISTS (SELECT FROM pairs p WHERE p.id = 1 AND o.id + p.id - 1 IN (SELECT id FROM w ORDER BY day LIMIT 10))",
+                "SELECT count(*) FROM w o WHERE EXISTS (SELECT FROM (SELECT -o.id AS id UNION ALL (SELECT id FROM w ORDER BY day LIMIT 100)) x WHERE x.id = o.id)",
+                "SELECT count(DISTINCT n) FROM w o, LATERAL (SELECT n FROM (SELECT id, row_number() OVER (ORDER BY day) n FROM w) x WHERE x.id = o.id) l",
+                "SELECT count(DISTINCT (SELECT ids || o.id * 0 FROM (SELECT array_agg(id) ids FROM w) x)) FROM w o",
+                ", r(n) AS (SELECT 40 UNION ALL SELECT n - 1 FROM r WHERE n > 0) SELECT id FROM w o WHERE EXISTS (SELECT FROM (SELECT n FROM r LIMIT 3) x WHERE n = o.id) ORDER BY id"
+            })
+    void aStepOverASharedTableChoosesOnceForAllOuterRows(String body) {
+        var query = Probe.of("WITH RECURSIVE w AS (SELECT id, id % 20 AS k, id * id % 7 AS day FROM orders) " + body);
+        assertThat(mirror.answer(query, ZoneOffset.UTC))
+                .isInstanceOf(Answer.Table.class)
+                .isEqualTo(Answer.of(postgres, query));
+    }
+
     @Test
     void theExtremesOfOidvectorsAreThoseOfArrays() {
         var query = Probe.of(

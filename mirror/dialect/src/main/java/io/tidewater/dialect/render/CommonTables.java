@@ -159,6 +159,19 @@ final class CommonTables {
         return part(query);
     }
 
+    /** Whether, within a correlated subquery, the engine would run the step for each outer row, and break its ties anew. */
+    boolean wouldChooseAnew(Plan step) {
+        return step.commonTables().stream().anyMatch(table -> table.isRecursive() || isMaterialized(table))
+                && Ties.canShowInSteps(step)
+                && isIndependent(step);
+    }
+
+    private boolean isMaterialized(CommonTable table) {
+        return table.references() > 1
+                || readByCopies.contains(table)
+                || table.plan().isVolatile();
+    }
+
     boolean canRunInRounds(Plan.Select query) {
         return recurring.isEmpty() && !query.isCorrelated();
     }
@@ -252,10 +265,7 @@ final class CommonTables {
 
     private String definition(CommonTable table) {
         if (!table.isRecursive()) {
-            boolean once = table.references() > 1
-                    || readByCopies.contains(table)
-                    || table.plan().isVolatile();
-            return name(table) + (once ? " AS MATERIALIZED (" : " AS NOT MATERIALIZED (")
+            return name(table) + (isMaterialized(table) ? " AS MATERIALIZED (" : " AS NOT MATERIALIZED (")
                     + plans.query(arms.planOf(table)) + ")";
         }
         table.plan().slots().forEach(plans::use);

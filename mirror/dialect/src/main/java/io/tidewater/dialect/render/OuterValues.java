@@ -45,6 +45,15 @@ final class OuterValues {
         return sql;
     }
 
+    /** Writes a step that will stand at the head of the statement. */
+    String apart(Supplier<String> writer) {
+        int depth = correlatedDepth;
+        correlatedDepth = 0;
+        String sql = writer.get();
+        correlatedDepth = depth;
+        return sql;
+    }
+
     private static boolean joins(Plan plan) {
         List<Plan> steps = new ArrayList<>();
         plan.walk(steps::add);

@@ -117,7 +117,13 @@ public final class PlanWriter {
     }
 
     private String once(Plan step, Supplier<String> writer) {
-        return commonTables.once(step, outerValues.isWithinCorrelated(), writer);
+        return commonTables.once(step, outerValues.isWithinCorrelated(), () -> forAllOuterRows(step, writer));
+    }
+
+    private String forAllOuterRows(Plan step, Supplier<String> writer) {
+        return outerValues.isWithinCorrelated() && commonTables.wouldChooseAnew(step)
+                ? commonTables.part(outerValues.apart(writer))
+                : writer.get();
     }
 
     static String clause(String keyword, String content) {
@@ -299,8 +305,12 @@ public final class PlanWriter {
         if (combination.operator() != Query.SetOperator.UNION || !combination.all()) {
             combination.slots().forEach(this::use);
         }
-        return "(" + query(combination.left()) + ") " + combination.operator() + (combination.all() ? " ALL (" : " (")
-                + query(combination.right()) + ")";
+        return "(" + arm(combination.left()) + ") " + combination.operator() + (combination.all() ? " ALL (" : " (")
+                + arm(combination.right()) + ")";
+    }
+
+    private String arm(Plan.Select arm) {
+        return forAllOuterRows(arm, () -> query(arm));
     }
 
     private String values(Plan.Values values) {

@@ -54,9 +54,13 @@ final class Ties {
 
     /** Whether two runs could differ by more than the spelling of a value. */
     static boolean canShowIn(Plan query) {
+        return canShowInSteps(query) || query.commonTables().stream().anyMatch(table -> canShowInSteps(table.plan()));
+    }
+
+    /** The same, given the rows of the common tables that it reads. */
+    static boolean canShowInSteps(Plan query) {
         List<Plan> steps = new ArrayList<>();
         query.walk(steps::add);
-        query.commonTables().forEach(table -> table.plan().walk(steps::add));
         return steps.stream()
                 .anyMatch(step -> (step instanceof Plan.Select select
                                 && chooses(select.arrangement())
