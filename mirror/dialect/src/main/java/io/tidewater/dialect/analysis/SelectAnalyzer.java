@@ -50,6 +50,9 @@ final class SelectAnalyzer {
     private List<Expr> distinctOn = List.of();
     private Sequence afterWindows = Sequence.NONE;
 
+    /** Whether it has windows, and all of them leave the rows in the order in which they come. */
+    private boolean windowsKeepOrder;
+
     /** Whether PostgreSQL plans this query by itself. Otherwise it pulls its constants up into the query that reads it. */
     private boolean staysApart;
 
@@ -103,7 +106,8 @@ final class SelectAnalyzer {
             staysApart = true;
         } else if (isWindowed()) {
             Sequence known = from.knownOrder();
-            afterWindows = known.afterWindows(needed());
+            windowsKeepOrder = Sequence.sortOfWindows(needed()).isEmpty();
+            afterWindows = windowsKeepOrder ? Sequence.NONE : known.afterWindows(needed());
             if (!known.keys().isEmpty()) {
                 rewrite(known.asUsual()::inWindows);
             }
@@ -113,7 +117,10 @@ final class SelectAnalyzer {
         if (needed().anyMatch(WindowFolds::isNeededBy)) {
             var folds = new WindowFolds(functions, from, where, needed().toList());
             rewrite(folds::rewrite);
-            from = folds.rows();
+            Input folded = folds.rows();
+            from = windowsKeepOrder && !from.knownOrder().keys().isEmpty()
+                    ? new Input(folded.plan(), folded.names(), from.order(), from.sequence())
+                    : folded;
             afterWindows = Sequence.NONE;
             where = List.of();
         }
@@ -335,8 +342,9 @@ final class SelectAnalyzer {
         if (query.withTies()) {
             keepWithTies(limit, offset);
         }
+        boolean resorted = windowed && !windowsKeepOrder;
         List<SortKey> keys =
-                !order.isEmpty() ? from.sequence().after(orderKeys()) : windowed ? List.of() : from.order();
+                !order.isEmpty() ? from.sequence().after(orderKeys()) : resorted ? List.of() : from.order();
         var arrangement = new Plan.Arrangement(
                 distinctOn.stream()
                         .map(value -> Comparisons.equalityKey(functions, value))
@@ -347,7 +355,7 @@ final class SelectAnalyzer {
         var rows = new Rows(
                 new Plan.Select(List.of(), from.plan(), where, List.of(), arrangement),
                 columns,
-                !keys.isEmpty() ? Sequence.NONE : windowed ? afterWindows : from.sequence());
+                !keys.isEmpty() ? Sequence.NONE : resorted ? afterWindows : from.sequence());
         return arrangement.isCut() || !distinctOn.isEmpty() ? Limits.runnable(functions, rows.forCut()) : rows;
     }
 

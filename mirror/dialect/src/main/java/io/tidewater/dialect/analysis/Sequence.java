@@ -61,7 +61,18 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
 
     /** Of these rows once the windows among the values have sorted them. PostgreSQL sorts for the first one last. */
     Sequence afterWindows(Stream<Expr> values) {
-        List<SortKey> sorted = values.flatMap(value -> value.parts().stream())
+        List<SortKey> sorted = sortOfWindows(values);
+        boolean repeatable = sorted.stream()
+                .map(SortKey::value)
+                .noneMatch(key -> Choices.isVolatile(key)
+                        || Core.returnsSet(key)
+                        || key.contains(Expr.Subquery.class::isInstance));
+        return keys.isEmpty() || !repeatable ? NONE : new Sequence(List.of(), after(sorted), whole);
+    }
+
+    /** Empty if no window among the values sorts its rows. */
+    static List<SortKey> sortOfWindows(Stream<Expr> values) {
+        return values.flatMap(value -> value.parts().stream())
                 .flatMap(part -> Stream.ofNullable(
                         part instanceof Aggregate call ? call.clauses().window() : null))
                 .map(window -> concat(
@@ -69,12 +80,6 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
                 .filter(order -> !order.isEmpty())
                 .findFirst()
                 .orElse(List.of());
-        boolean repeatable = sorted.stream()
-                .map(SortKey::value)
-                .noneMatch(key -> Choices.isVolatile(key)
-                        || Core.returnsSet(key)
-                        || key.contains(Expr.Subquery.class::isInstance));
-        return keys.isEmpty() || !repeatable ? NONE : new Sequence(List.of(), after(sorted), false);
     }
 
     /** An order whose ties this breaks. */

@@ -67,3 +67,12 @@ WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELE
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, e FROM r, unnest(ARRAY[9, n, 4]) e LIMIT 4
 SELECT DISTINCT e, count(*) OVER () FROM pairs p, unnest(ARRAY[9, p.id, 4]) e ORDER BY e FETCH FIRST 2 ROWS WITH TIES
 SELECT e, count(*) OVER (PARTITION BY 2 ORDER BY 1), unnest(ARRAY[1, 0]) FROM pairs p, unnest(ARRAY[9, p.id, 4]) e WHERE p.id = 2 LIMIT 3
+
+-- Beside a window
+SELECT c.id, l.* FROM customers c, LATERAL (SELECT id, count(*) OVER () FROM (SELECT * FROM orders ORDER BY id * 7 % 503 DESC, id) o WHERE customer_id = c.id LIMIT 1) l ORDER BY 1
+SELECT id, (SELECT json_agg(z) FROM (SELECT id, count(*) OVER () FROM (SELECT * FROM orders ORDER BY id * 7 % 503 DESC, id) o WHERE customer_id = c.id) z) FROM customers c ORDER BY 1
+SELECT d, n, sum(n) OVER () FROM generate_series(-5, 60) d LEFT JOIN LATERAL (SELECT count(*) n FROM orders WHERE customer_id = d) o ON true LIMIT 8
+SELECT array_agg(d) FROM (SELECT d, sum(n) OVER (ORDER BY d) s FROM generate_series(-5, 60) d LEFT JOIN (SELECT customer_id, count(*) n FROM orders GROUP BY 1) o ON customer_id = d) x
+SELECT i, count(*) OVER () FROM (SELECT i FROM generate_series(1, 1500000) i ORDER BY i::bigint * 7919 % 1500007 DESC) x LIMIT 3 OFFSET 700000
+SELECT sum(x), max(n) FROM (SELECT x, count(*) OVER () n FROM (SELECT 1e9::float8 / i AS x FROM generate_series(1, 1500000) i ORDER BY i::bigint * 7919 % 1500007) a) b
+SELECT c.id, l.* FROM customers c, LATERAL (SELECT id, sum(weight) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT * FROM orders ORDER BY id * 7 % 503 DESC, id) o WHERE customer_id = c.id LIMIT 2) l ORDER BY 1, 2
