@@ -379,3 +379,6 @@ A wrong record was planted for `packs` only, which found it.
 | Not checked | B7 and D31 (no bound was reached), B11, B12, D14, D22, D26, D28, D32, D33, D38, D41 to D43, D46, D48, D49, D51, D53 to D57, D59, D62 to D65, D67 to D83, D85, D87 to D89, D92 |
 
 Two more testers (models) took the clients and the operator's tools at the same commit. Under kills and pauses, 11,235 commits and 23,706 reads held for the first, and 13,700 commits through 30 operator steps for the second. In plain use they found three wrong answers, two leaks of excluded values, tables that left the mirror after a dump, a false alarm of `verify` and a replica identity that was undone. Each has its file in [bugs](bugs).
+
+**No check followed the last fixes.** Testers tried most of them at `c5bfa062`, without faults under load. The outside checks, the benchmark and the upgrades were not repeated on the final code.
+The four upgrades from 0.2.0 and 0.3.0 passed under traffic at `a3380e44` with the fix `4afe381b`, with 12,554 to 17,426 commits each. In an earlier, void run at a high load, the built-in source's former leader was not healthy 120 s after its restart, which was not traced. A last run reached no check at a load of 200.

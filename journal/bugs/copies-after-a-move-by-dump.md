@@ -11,3 +11,5 @@
 **Test.** `LastingExclusionsTest.copiesThatAreMadeAfterAMoveByDumpAreWithheld`, with and without `uninstall`, failed before. The tester's 18 cases hold.
 
 **Cost.** A column that only shares the name is withheld if it, or its table, was renamed after capture last ran.
+
+**The try to break it.** A tester (a model) moved from 15 to 18. Copies stayed out, and seven innocent namesakes stayed in.

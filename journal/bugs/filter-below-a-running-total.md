@@ -11,3 +11,5 @@
 **Test.** Five new cases of `PushdownTest.aConditionThatWouldChangeTheAnswerDoesNot`, of which four failed before, and four queries in `corpus/mended.sql`. The tester's 22 cases hold.
 
 **Cost.** A filter on the window's own partition no longer reaches the scan below such a total. Put it inside the subquery.
+
+**The try to break it.** None of a tester's (a model's) 1,514 generated queries differed.

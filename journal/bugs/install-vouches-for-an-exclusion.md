@@ -11,3 +11,5 @@
 **Test.** `InstallIT.failsWhileItsExclusionIsNotInForce`.
 
 **Cost.** With a new choice, `install` also waits for capture's backlog, or for a new copy of everything.
+
+**The try to break it.** It held for a tester (a model) with a new, a lifted and an unchanged exclusion, after a restore and with a dead store. With a paused store it once had not returned after 60 s. By reading, its limit is checked only between reads of the store. That is open, and has no test.

@@ -18,3 +18,5 @@ The keys that a window or aggregate gets for the usual order are marked, and `Ar
 **Left.** Rows with no primary key or order have nothing that keeps each one's elements together. The manual says so.
 
 **Tried to break it.** Of 2,500 generated nestings of sets, limits, windows and unions, three differed, each only in the order of an uncorrelated union's arms, which is not promised.
+
+**The try to break it.** A tester (a model) found that two windows, of which the second has longer keys, now gave the first one's order. PostgreSQL sorts once, by the longer, and so does `Sequence` now (the last query of `corpus/sequences.sql`). Two windows with opposite orders can still end in the other one's, which is not promised. `big, generate_series(1, 365) LIMIT 3` over 2M rows takes 1.6 s in place of 0.01 s, and with 10,000 values over 12 s.

@@ -13,3 +13,5 @@
 **Cost.** A file does not say how much of it is key. So with any text key, lookups and key runs take a whole row group as its bound, and fetch fewer at once.
 
 **Tried to break it.** A mirror that was stuck caught up. With 900 MB of updated keys pending, a query node of 1 GB lived, but scans of `live` took a minute or more until apply had caught up.
+
+**The query node's part.** The same tester ended a query node of 1 GB with a large scan of `live` beside 1.5M pending updates of 500-byte keys. The change to the sweep is for that. A second fix, which bounded short keys too, was built beside it and set aside: the two conflicted, it slowed a backlog of 29M rows from 15 to 25 s, and its tests pass with this one.

@@ -11,3 +11,5 @@
 **Test.** `ApplicationWinsTest.aFullIdentityThatTheOwnerChoosesOverTheMirrorsIsKept` failed before. The tester's 9 cases hold.
 
 **Limits.** PostgreSQL shows a trigger no text of a statement inside an SQL function. A choice from before this release left no trace, so repeat the statement.
+
+**The try to break it.** A tester (a model) ran 28 sequences of DDL on 18, which all worked. One text that set `FULL` on 600 tables took 34 s of processor time against 18 s, in one noisy run each.

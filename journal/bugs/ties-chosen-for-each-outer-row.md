@@ -11,3 +11,5 @@
 **Test.** `DifferentialTest.aStepOverASharedTableChoosesOnceForAllOuterRows`.
 
 **Cost.** The step's rows are held, and the engine no longer moves outer conditions into it.
+
+This fix has had no independent try at breaking it.

@@ -11,3 +11,5 @@
 **Test.** `SourceDigestsTest` has six kinds of DDL, and writes as the control. It calls the new check, so it cannot run on the old code. The tester's script failed there, and holds now.
 
 **Cost.** One more connection for a moment, after a difference. A true difference in a table that was also altered meanwhile takes a second run.
+
+**The try to break it.** For a tester (a model), real damage in four kinds of table still gave exit 1 beside writes, `VACUUM` and other DDL, and the audit repaired it.

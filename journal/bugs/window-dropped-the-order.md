@@ -11,3 +11,5 @@
 **Test.** `DifferentialTest.aSetKeepsItsOrderWhereThatShows`, over the part "Beside a window" of `corpus/sequences.sql`.
 
 **Cost.** One more sort for a window over ordered rows.
+
+This fix has had no independent try at breaking it.

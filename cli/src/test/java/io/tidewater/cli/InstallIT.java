@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.postgres.database.Database;
+import io.tidewater.postgres.database.Link;
+import io.tidewater.postgres.database.PartingRecord;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -99,6 +101,24 @@ class InstallIT {
                 }
                 assertThat(folder.resolve("withheld.json")).doesNotExist();
             }
+        }
+    }
+
+    @Test
+    void upRefusesAfterAnUninstallThatDidNotEnd() throws SQLException, IOException {
+        try (var postgres = TestPostgres.start(15);
+                Connection source = postgres.connect("postgres");
+                TestCluster cluster = awaitingAnExclusion(postgres, source)) {
+            cluster.run("up").succeeded();
+            cluster.local().stop("capture-1");
+            try (Link link = Database.of(cluster.local().config()).connect()) {
+                new PartingRecord(folder).save(link);
+            }
+
+            assertThat(cluster.run("up").err()).contains("Run `tidewater postgres install` first");
+            cluster.run("postgres install").succeeded();
+            cluster.run("up").succeeded();
+            assertIsExcluded(cluster, source);
         }
     }
 

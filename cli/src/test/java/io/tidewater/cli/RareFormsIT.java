@@ -399,6 +399,22 @@ class RareFormsIT {
     }
 
     @Test
+    @KnownBug(value = "Only the types of columns are known to be hidden", failsWith = "the argument's type")
+    void soDoesTheTypeOfAnArgument() throws SQLException {
+        change("""
+                CREATE SCHEMA near; CREATE SCHEMA far; CREATE TYPE near.mood AS ENUM (); CREATE TYPE far.mood AS ENUM ();
+                CREATE FUNCTION far.felt(far.mood) RETURNS int RETURN 1;
+                CREATE TABLE far.signatures (id int PRIMARY KEY, f regprocedure);
+                INSERT INTO far.signatures VALUES (1, 'far.felt(far.mood)')""");
+        onBoth("SET search_path = near, far");
+        awaitRow("SELECT f FROM far.signatures");
+
+        assertThat(rows(live, "SELECT f FROM far.signatures"))
+                .as("the argument's type")
+                .containsExactly("felt(far.mood)");
+    }
+
+    @Test
     void aZoneWhoseEarlyHistoryIsUnknownInventsNoOldEntry() throws SQLException {
         change("CREATE TABLE births (id int PRIMARY KEY, born timestamp); INSERT INTO births VALUES (1, '1935-07-01')");
         change("SET TimeZone = 'Europe/Amsterdam'; ALTER TABLE births ALTER born TYPE timestamptz");

@@ -142,6 +142,11 @@ public final class PostgresMirror {
 
     /** Starts the cluster. A capture node that runs with another choice of tables and columns is restarted. */
     public static void up(LocalCluster cluster) {
+        if (new PartingRecord(cluster.dir()).exists()
+                && ask(cluster.config(), Installation::exists).orElse(false)) {
+            throw new UserError(
+                    "`postgres uninstall` has been run, so the database may have forgotten what is withheld. Run `tidewater postgres install` first.");
+        }
         if (awaitsRestart(cluster.config())) {
             stopCapture(cluster);
         }

@@ -19,6 +19,7 @@ import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.Readiness;
 import io.tidewater.postgres.tables.Catalog;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -216,6 +217,27 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.startCapture();
 
         assertThat(contentsOnceServing()).isEqualTo(Map.of("sales", ID));
+    }
+
+    @Test
+    @KnownBug(value = "The record has neither its oid nor its name", failsWith = "the mirrored tables")
+    void aTableThatIsRenamedBetweenDownAndADumpStaysOut() throws IOException, SQLException {
+        rig.sql("CREATE TABLE keys AS SELECT 'hidden' AS key; CREATE TABLE sales AS SELECT 1 AS id");
+        rig.set("source.exclude_tables", "keys");
+        rig.start();
+        Eventually.until(
+                "the mirror has recorded that",
+                () -> rig.settled()
+                        .database()
+                        .topic(Exclusions.RECORD)
+                        .toString()
+                        .contains("public.keys"));
+        rig.stopCapture();
+        rig.sql("ALTER TABLE keys RENAME TO old_keys");
+        rig.reloadFromDump();
+        rig.startCapture();
+
+        assertThat(contentsOnceServing()).as("the mirrored tables").containsOnlyKeys("sales");
     }
 
     /** Version 0.3.0 stored no record, but only each table's excluded columns. */

@@ -78,8 +78,13 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
                 .map(window -> concat(
                         window.partition().stream().map(SortKey::ascending).toList(), window.order()))
                 .filter(order -> !order.isEmpty())
-                .findFirst()
+                .reduce((first, other) -> extendsOrder(other, first) ? other : first)
                 .orElse(List.of());
+    }
+
+    /** PostgreSQL then sorts once, for both. */
+    private static boolean extendsOrder(List<SortKey> longer, List<SortKey> order) {
+        return longer.size() > order.size() && longer.subList(0, order.size()).equals(order);
     }
 
     /** An order whose ties this breaks. */

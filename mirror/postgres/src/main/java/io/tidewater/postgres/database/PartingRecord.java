@@ -27,6 +27,11 @@ public final class PartingRecord {
         this.file = folder.resolve("withheld.json");
     }
 
+    /** Whether an uninstall has begun since the last install. */
+    public boolean exists() {
+        return Files.exists(file);
+    }
+
     /** Comes before an uninstall. One that was interrupted has left no pattern, so its file stays. */
     public void save(Link link) {
         if (!Installation.has(link, "remember")
@@ -50,7 +55,7 @@ public final class PartingRecord {
 
     /** Like {@link Installation#install}, and gives the record back before capture can see the installation. */
     public void install(Link link, ClusterConfig config) {
-        if (!Files.exists(file)) {
+        if (!exists()) {
             Installation.install(link, config);
             return;
         }

@@ -76,3 +76,4 @@ SELECT array_agg(d) FROM (SELECT d, sum(n) OVER (ORDER BY d) s FROM generate_ser
 SELECT i, count(*) OVER () FROM (SELECT i FROM generate_series(1, 1500000) i ORDER BY i::bigint * 7919 % 1500007 DESC) x LIMIT 3 OFFSET 700000
 SELECT sum(x), max(n) FROM (SELECT x, count(*) OVER () n FROM (SELECT 1e9::float8 / i AS x FROM generate_series(1, 1500000) i ORDER BY i::bigint * 7919 % 1500007) a) b
 SELECT c.id, l.* FROM customers c, LATERAL (SELECT id, sum(weight) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT * FROM orders ORDER BY id * 7 % 503 DESC, id) o WHERE customer_id = c.id LIMIT 2) l ORDER BY 1, 2
+SELECT e, count(*) OVER (PARTITION BY e / 100), rank() OVER (PARTITION BY e / 100 ORDER BY e DESC) FROM unnest(ARRAY[2, 5, 1, 9, 7]) e LIMIT 3
