@@ -15,6 +15,7 @@
   <modules>
     <module>mirror/base</module>
     <module>mirror/objects</module>
+    <module>mirror/pgsql</module>
     <module>mirror/pgwire</module>
     <module>mirror/log</module>
     <module>mirror/table</module>
@@ -23,7 +24,7 @@
     <module>mirror/capture</module>
     <module>mirror/apply</module>
     <module>mirror/query</module>
-    <module>mirror/catalog</module>
+    <module>mirror/iceberg</module>
     <module>mirror/postgres</module>
     <module>standins/consensus</module>
     <module>standins/source</module>
@@ -34,6 +35,7 @@
     <module>testing/history</module>
     <module>testing/chaos</module>
     <module>cli</module>
+    <module>testing/cluster</module>
   </modules>
 
   <properties>
@@ -60,6 +62,11 @@
       <dependency>
         <groupId>io.tidewater</groupId>
         <artifactId>tidewater-objects</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-pgsql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -114,7 +121,7 @@
       </dependency>
       <dependency>
         <groupId>io.tidewater</groupId>
-        <artifactId>tidewater-catalog</artifactId>
+        <artifactId>tidewater-iceberg</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -145,6 +152,11 @@
       <dependency>
         <groupId>io.tidewater</groupId>
         <artifactId>tidewater-chaos</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -8,9 +8,6 @@
   </parent>
   <artifactId>tidewater-cli</artifactId>
   <description>Commands, the local cluster and the status page.</description>
-  <properties>
-    <test.clusters>1</test.clusters>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
@@ -39,7 +36,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-catalog</artifactId>
+      <artifactId>tidewater-iceberg</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
@@ -81,29 +78,6 @@
             </manifest>
           </archive>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
-        <configuration>
-          <forkCount>${test.clusters}</forkCount>
-          <!-- Short tests come last in this order, so the forks end together. -->
-          <runOrder>reversealphabetical</runOrder>
-          <forkedProcessTimeoutInSeconds>${test.jvm.seconds}</forkedProcessTimeoutInSeconds>
-          <systemPropertyVariables>
-            <junit.jupiter.execution.timeout.default>${test.cluster.limit}</junit.jupiter.execution.timeout.default>
-            <junit.jupiter.execution.timeout.thread.mode.default>SEPARATE_THREAD</junit.jupiter.execution.timeout.thread.mode.default>
-          </systemPropertyVariables>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -2,7 +2,7 @@
 
 0.2.0 started every session in UTC with `"$user", public`. Against a database set to Los Angeles and `DMY`, rows fell on other days and
 `04/03/2026` was another date. With a `search_path` of its own, a bare name read another table. The cases in
-`cli/src/test/cases/names-and-defaults.sql` show each. The options below were reasoned, not measured.
+`testing/cluster/src/test/cases/names-and-defaults.sql` show each. The options below were reasoned, not measured.
 
 ## Finding the server's defaults
 

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-base</artifactId>
+      <artifactId>tidewater-pgsql</artifactId>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-pgwire</artifactId>
+      <artifactId>tidewater-pgsql</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>

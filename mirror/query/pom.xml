@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-pgwire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-scan</artifactId>
     </dependency>
     <dependency>

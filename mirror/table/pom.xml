@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-pgwire</artifactId>
+      <artifactId>tidewater-pgsql</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId>

@@ -20,15 +20,16 @@ import org.w3c.dom.NodeList;
 class ModuleDependencyTest {
     private static final List<Set<String>> LAYERS = List.of(
             Set.of("base"),
-            Set.of("objects", "pgwire", "consensus"),
-            Set.of("log", "testkit"),
+            Set.of("objects", "pgsql", "consensus"),
+            Set.of("log", "pgwire", "testkit"),
             Set.of("table"),
             Set.of("dialect", "scan"),
-            Set.of("capture", "apply", "query", "catalog"),
+            Set.of("capture", "apply", "query", "iceberg"),
             Set.of("source", "postgres", "store"),
             Set.of("bench", "chaos", "simulation"),
             Set.of("history"),
-            Set.of("cli"));
+            Set.of("cli"),
+            Set.of("cluster"));
 
     @Test
     void everyModuleHasALayer() throws Exception {
@@ -92,7 +93,9 @@ class ModuleDependencyTest {
     private static List<String> texts(String module, String path) throws Exception {
         var pom = DocumentBuilderFactory.newDefaultInstance()
                 .newDocumentBuilder()
-                .parse(TestCluster.ROOT.resolve(module, "pom.xml").toFile());
+                .parse(Path.of(System.getProperty("tidewater.root"))
+                        .resolve(module, "pom.xml")
+                        .toFile());
         var nodes = (NodeList) XPathFactory.newDefaultInstance().newXPath().evaluate(path, pom, XPathConstants.NODESET);
         return IntStream.range(0, nodes.getLength())
                 .mapToObj(index -> nodes.item(index).getTextContent())

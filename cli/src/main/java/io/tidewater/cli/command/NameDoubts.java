@@ -1,7 +1,7 @@
 package io.tidewater.cli.command;
 
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Quoting;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -1,8 +1,8 @@
 package io.tidewater.dialect;
 
-import io.tidewater.pgwire.codec.InputStyle;
-import io.tidewater.pgwire.codec.OwnAbbreviations;
-import io.tidewater.pgwire.session.Convention;
+import io.tidewater.pgsql.codec.InputStyle;
+import io.tidewater.pgsql.codec.OwnAbbreviations;
+import io.tidewater.pgsql.settings.Convention;
 import java.time.ZoneId;
 import java.util.Map;
 

@@ -11,7 +11,7 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.render.LeadingKeys;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

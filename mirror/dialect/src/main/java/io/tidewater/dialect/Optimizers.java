@@ -1,6 +1,6 @@
 package io.tidewater.dialect;
 
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -1,9 +1,9 @@
 package io.tidewater.dialect;
 
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
 
 /**
  * A column of the answer, as PostgreSQL describes it. The engine delivers it in the natural type for {@code type}, with

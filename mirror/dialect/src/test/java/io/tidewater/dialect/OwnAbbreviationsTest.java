@@ -2,8 +2,8 @@ package io.tidewater.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.pgwire.codec.OwnAbbreviations;
-import io.tidewater.pgwire.codec.TimeZones;
+import io.tidewater.pgsql.codec.OwnAbbreviations;
+import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.type.DataType;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.testkit.corpus.Corpus;
 import java.util.List;

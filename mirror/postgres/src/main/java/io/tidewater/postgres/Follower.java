@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.pgwire.codec.DateTimes;
+import io.tidewater.pgsql.codec.DateTimes;
 import io.tidewater.postgres.audit.Auditor;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.database.Database;

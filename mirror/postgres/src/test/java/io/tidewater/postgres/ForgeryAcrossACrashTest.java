@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.postgres.database.Database;
 import io.tidewater.postgres.tables.Notice;
 import io.tidewater.scan.snapshot.Snapshot;

@@ -9,9 +9,9 @@ import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.sql.TypeName;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.pgsql.type.DataType;
 import java.util.List;
 import java.util.Map;
 

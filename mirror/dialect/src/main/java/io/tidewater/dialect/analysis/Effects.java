@@ -5,7 +5,7 @@ import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.List;
 

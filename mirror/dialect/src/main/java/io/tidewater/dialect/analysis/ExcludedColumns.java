@@ -4,7 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.syntax.Node;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.table.schema.Column;
 import java.util.List;
 import java.util.stream.Stream;

@@ -9,7 +9,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;

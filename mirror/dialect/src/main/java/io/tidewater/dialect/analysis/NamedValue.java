@@ -1,8 +1,8 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;

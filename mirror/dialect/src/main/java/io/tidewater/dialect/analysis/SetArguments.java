@@ -4,7 +4,7 @@ import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Node;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -6,7 +6,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -3,7 +3,7 @@ package io.tidewater.dialect.collation;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;

@@ -5,8 +5,8 @@ import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PrintedType;
-import io.tidewater.pgwire.codec.OwnAbbreviations;
+import io.tidewater.pgsql.codec.OwnAbbreviations;
+import io.tidewater.pgsql.type.PrintedType;
 import java.util.Set;
 import java.util.TreeSet;
 

@@ -8,7 +8,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -3,9 +3,9 @@ package io.tidewater.dialect.function;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.UserType;
-import io.tidewater.pgwire.session.Convention;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.type.UserType;
 import java.util.List;
 
 /**

@@ -5,8 +5,8 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.UserType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.type.UserType;
 import java.util.List;
 
 /** The null tests of composites, which look at each field. The mirror holds a composite as its text, as it does other types of the source's own. */

@@ -9,7 +9,7 @@ import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Moments;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

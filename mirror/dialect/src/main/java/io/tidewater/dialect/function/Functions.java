@@ -8,7 +8,7 @@ import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.codec.Interval;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tidewater.dialect.function;
 
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.List;
 
 /**

@@ -9,7 +9,7 @@ import io.tidewater.dialect.value.Buckets;
 import io.tidewater.dialect.value.NumberFormat;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Transcendentals;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;

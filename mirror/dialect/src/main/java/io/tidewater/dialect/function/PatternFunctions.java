@@ -7,9 +7,9 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.LikePatterns;
 import io.tidewater.dialect.value.Regex;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.PgArray;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.PgArray;
 import java.util.List;
 import java.util.regex.MatchResult;
 

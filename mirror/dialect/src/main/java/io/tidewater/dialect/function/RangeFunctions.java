@@ -5,10 +5,10 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Ranges;
 import io.tidewater.dialect.value.Timestamps;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PrintedType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.PgRange;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.PgRange;
+import io.tidewater.pgsql.type.PrintedType;
 import java.util.List;
 import java.util.function.Function;
 

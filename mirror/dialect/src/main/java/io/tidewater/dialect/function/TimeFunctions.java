@@ -10,9 +10,9 @@ import io.tidewater.dialect.value.TimeField;
 import io.tidewater.dialect.value.TimeFormat;
 import io.tidewater.dialect.value.TimeReader;
 import io.tidewater.dialect.value.Timestamps;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.codec.DateTimes;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.pgsql.codec.Interval;
 import java.util.Optional;
 
 /** The clock, and making, comparing and formatting dates and times. */

@@ -11,7 +11,7 @@ import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueRange;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.codec.Interval;
 import java.time.ZoneOffset;
 
 /** Arithmetic on dates, times and intervals, and conversion between zones. */

@@ -1,8 +1,8 @@
 package io.tidewater.dialect.plan;
 
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;

@@ -4,8 +4,8 @@ import com.google.common.collect.Streams;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.List;
 
 /**

@@ -6,7 +6,7 @@ import io.tidewater.dialect.plan.Operation.Arguments;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.ValueRange;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.JsonValue;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Timestamps;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.codec.Interval;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;

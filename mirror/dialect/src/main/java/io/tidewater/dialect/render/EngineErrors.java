@@ -2,9 +2,9 @@ package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.ValueRange;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Quoting;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;

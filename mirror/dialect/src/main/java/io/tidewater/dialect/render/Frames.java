@@ -2,7 +2,7 @@ package io.tidewater.dialect.render;
 
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.List;
 import java.util.Set;
 

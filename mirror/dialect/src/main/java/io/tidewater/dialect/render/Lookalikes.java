@@ -8,7 +8,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Timestamps;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.codec.Interval;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

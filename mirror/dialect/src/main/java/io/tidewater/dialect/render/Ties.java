@@ -12,7 +12,7 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -9,7 +9,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.tidewater.dialect.shape;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.type.PgType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

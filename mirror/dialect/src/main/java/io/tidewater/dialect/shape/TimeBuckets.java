@@ -7,7 +7,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.value.Timestamps;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.codec.Interval;
 import java.util.regex.Pattern;
 
 /** Tells expressions that cut a time down to a second or more, so that rows of one second can share their value. */

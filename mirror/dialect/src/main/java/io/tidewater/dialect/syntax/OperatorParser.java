@@ -1,8 +1,8 @@
 package io.tidewater.dialect.syntax;
 
 import com.google.common.base.Ascii;
-import io.tidewater.pgwire.sql.Token;
-import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

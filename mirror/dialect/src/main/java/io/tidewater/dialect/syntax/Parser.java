@@ -1,10 +1,10 @@
 package io.tidewater.dialect.syntax;
 
 import com.google.common.base.Ascii;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.Token;
-import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

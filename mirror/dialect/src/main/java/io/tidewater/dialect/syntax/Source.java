@@ -1,6 +1,6 @@
 package io.tidewater.dialect.syntax;
 
-import io.tidewater.pgwire.sql.TypeName;
+import io.tidewater.pgsql.lexer.TypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

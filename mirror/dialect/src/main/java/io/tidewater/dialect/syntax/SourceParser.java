@@ -1,8 +1,8 @@
 package io.tidewater.dialect.syntax;
 
 import io.tidewater.dialect.syntax.Source.JoinType;
-import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeName;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.lexer.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

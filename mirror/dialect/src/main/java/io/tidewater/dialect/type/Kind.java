@@ -2,9 +2,9 @@ package io.tidewater.dialect.type;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.PrintedType;
-import io.tidewater.pgwire.TypeIdentity;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.PrintedType;
+import io.tidewater.pgsql.type.TypeIdentity;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,10 +1,10 @@
 package io.tidewater.dialect.type;
 
 import io.tidewater.dialect.collation.Collations;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.TypeIdentity;
-import io.tidewater.pgwire.UserType;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.TypeIdentity;
+import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.PgTypes;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.tidewater.dialect.type;
 
 import com.google.common.collect.ImmutableMap;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.PrintedType;
-import io.tidewater.pgwire.TypeIdentity;
-import io.tidewater.pgwire.UserType;
-import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeName;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.PrintedType;
+import io.tidewater.pgsql.type.TypeIdentity;
+import io.tidewater.pgsql.type.UserType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;

@@ -1,7 +1,7 @@
 package io.tidewater.dialect.value;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.math.BigDecimal;
 
 /** {@code width_bucket} of numerics and of floats, with PostgreSQL 15's roundings. */

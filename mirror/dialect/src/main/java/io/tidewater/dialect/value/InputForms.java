@@ -2,8 +2,8 @@ package io.tidewater.dialect.value;
 
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.time.ZoneOffset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

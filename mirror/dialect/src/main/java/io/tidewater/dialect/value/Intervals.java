@@ -4,8 +4,8 @@ import static io.tidewater.dialect.value.Timestamps.DAY;
 import static io.tidewater.dialect.value.Timestamps.SECOND;
 
 import com.google.common.math.DoubleMath;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.Interval;
 import java.math.RoundingMode;
 import java.util.function.DoubleUnaryOperator;
 

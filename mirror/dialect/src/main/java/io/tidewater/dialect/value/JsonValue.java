@@ -2,8 +2,8 @@ package io.tidewater.dialect.value;
 
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

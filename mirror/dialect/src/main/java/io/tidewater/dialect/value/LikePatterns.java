@@ -2,8 +2,8 @@ package io.tidewater.dialect.value;
 
 import com.google.common.base.CharMatcher;
 import io.tidewater.base.Work;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 

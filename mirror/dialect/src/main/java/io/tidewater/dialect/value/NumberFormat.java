@@ -2,7 +2,7 @@ package io.tidewater.dialect.value;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.math.LongMath;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tidewater.dialect.value;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

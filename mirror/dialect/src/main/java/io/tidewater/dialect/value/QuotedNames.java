@@ -1,8 +1,8 @@
 package io.tidewater.dialect.value;
 
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.Quoting;
-import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.lexer.Token;
 import java.util.List;
 import java.util.regex.Pattern;
 

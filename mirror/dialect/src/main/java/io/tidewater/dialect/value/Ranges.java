@@ -2,9 +2,9 @@ package io.tidewater.dialect.value;
 
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.PgRange;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.PgRange;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

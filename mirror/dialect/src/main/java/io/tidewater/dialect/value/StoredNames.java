@@ -1,7 +1,7 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.base.CharMatcher;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

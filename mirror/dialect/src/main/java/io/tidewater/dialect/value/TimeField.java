@@ -2,9 +2,9 @@ package io.tidewater.dialect.value;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Interval;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Interval;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

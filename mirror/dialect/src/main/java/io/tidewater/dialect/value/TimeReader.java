@@ -1,7 +1,7 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.collect.Iterables;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.time.LocalDateTime;
 import java.time.Month;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.tidewater.dialect.value;
 
 import com.google.common.math.LongMath;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.DateTimes;
-import io.tidewater.pgwire.codec.Interval;
-import io.tidewater.pgwire.codec.TimeZones;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.pgsql.codec.Interval;
+import io.tidewater.pgsql.codec.TimeZones;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;

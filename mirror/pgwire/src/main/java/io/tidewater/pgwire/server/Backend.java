@@ -1,6 +1,6 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.session.SettingDefinition;
+import io.tidewater.pgsql.settings.SettingDefinition;
 import java.util.List;
 import java.util.Optional;
 

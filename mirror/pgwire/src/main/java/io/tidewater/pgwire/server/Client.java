@@ -1,7 +1,7 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
 import java.net.SocketAddress;
 
 /** A session's view of its connection. Only {@link #cancel}, {@link #terminate} and the facts are thread-safe. */
@@ -31,7 +31,7 @@ public interface Client {
     /**
      * Waits until the running statement may take so much heap in all. Small amounts never wait.
      *
-     * @throws io.tidewater.pgwire.PgException 53200 if it cannot have it
+     * @throws io.tidewater.pgsql.PgException 53200 if it cannot have it
      */
     void needMemory(long bytes);
 

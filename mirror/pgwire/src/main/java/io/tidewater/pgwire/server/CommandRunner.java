@@ -1,14 +1,14 @@
 package io.tidewater.pgwire.server;
 
 import com.google.common.base.Ascii;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.RowWriter;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.session.Convention;
-import io.tidewater.pgwire.session.SessionCommand;
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SessionCommand;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.RowWriter;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package io.tidewater.pgwire.server;
 
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;

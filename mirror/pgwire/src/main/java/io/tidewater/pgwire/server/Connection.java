@@ -1,10 +1,10 @@
 package io.tidewater.pgwire.server;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.settings.SessionSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PushbackInputStream;

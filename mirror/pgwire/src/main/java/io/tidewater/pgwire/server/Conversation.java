@@ -1,13 +1,13 @@
 package io.tidewater.pgwire.server;
 
 import com.google.common.base.Suppliers;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.session.SessionCommand;
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.LiteralRules;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.LiteralRules;
+import io.tidewater.pgsql.settings.SessionCommand;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

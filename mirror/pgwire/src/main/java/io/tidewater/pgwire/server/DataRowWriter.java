@@ -1,8 +1,8 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.codec.RowEncoder;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.RowEncoder;
+import io.tidewater.pgsql.type.Field;
 import java.time.ZoneId;
 import java.util.List;
 

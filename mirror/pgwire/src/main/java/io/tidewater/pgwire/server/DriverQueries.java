@@ -1,11 +1,11 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.Values;
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.Token;
-import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.io.IOException;
 
 /** An error after which the connection cannot go on. The client is told why before it is closed. */

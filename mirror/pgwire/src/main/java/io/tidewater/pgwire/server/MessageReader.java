@@ -2,10 +2,10 @@ package io.tidewater.pgwire.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.codec.Strings;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.Strings;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

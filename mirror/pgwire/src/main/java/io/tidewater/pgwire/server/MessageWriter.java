@@ -1,10 +1,10 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

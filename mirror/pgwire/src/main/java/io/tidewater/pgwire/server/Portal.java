@@ -2,12 +2,12 @@ package io.tidewater.pgwire.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.codec.EncodedValues;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.EncodedValues;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.copy.CopyOptions;
-import io.tidewater.pgwire.copy.CopyReader;
-import io.tidewater.pgwire.copy.CopyWriter;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.copy.CopyReader;
+import io.tidewater.pgsql.copy.CopyWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;

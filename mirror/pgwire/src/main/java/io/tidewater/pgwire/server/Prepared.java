@@ -1,8 +1,8 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.session.SessionCommand;
+import io.tidewater.pgsql.settings.SessionCommand;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.RowWriter;
-import io.tidewater.pgwire.Values;
-import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.RowWriter;
+import io.tidewater.pgsql.type.Values;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.tidewater.pgwire.server;
 
 import com.google.common.base.Throwables;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.codec.RowEncoder;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.codec.RowEncoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -3,7 +3,7 @@ package io.tidewater.pgwire.server;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;

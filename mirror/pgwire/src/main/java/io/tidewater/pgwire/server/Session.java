@@ -1,9 +1,9 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.session.TransactionMode;
-import io.tidewater.pgwire.sql.LiteralRules;
+import io.tidewater.pgsql.lexer.LiteralRules;
+import io.tidewater.pgsql.settings.TransactionMode;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.tidewater.pgwire.server;
 
 import com.google.common.base.Splitter;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.Values;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
 import java.util.List;
 
 /** A prepared statement, which may run many times and have several results open at once. */

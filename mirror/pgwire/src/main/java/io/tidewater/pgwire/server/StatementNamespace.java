@@ -1,7 +1,7 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

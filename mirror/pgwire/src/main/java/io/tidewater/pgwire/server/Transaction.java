@@ -1,11 +1,11 @@
 package io.tidewater.pgwire.server;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.session.SessionCommand;
-import io.tidewater.pgwire.session.SessionCommand.ModeChange;
-import io.tidewater.pgwire.session.SessionSettings;
-import io.tidewater.pgwire.session.TransactionMode;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionCommand;
+import io.tidewater.pgsql.settings.SessionCommand.ModeChange;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.settings.TransactionMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.tidewater.pgwire.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.settings.SessionSettings;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;

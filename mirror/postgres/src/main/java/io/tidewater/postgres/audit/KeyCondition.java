@@ -1,11 +1,11 @@
 package io.tidewater.postgres.audit;
 
 import com.google.common.collect.Streams;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Datum;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.codec.Codecs;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.codec.Codecs;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.SourceColumn;
 import io.tidewater.table.schema.ColumnType;

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.database;
 
 import io.tidewater.base.UserError;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
 

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.facts;
 
 import com.google.common.base.Ascii;
-import io.tidewater.pgwire.session.Convention;
+import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.postgres.database.BareConnection;
 import io.tidewater.postgres.database.Link;
 import io.tidewater.postgres.database.SourceUrl;

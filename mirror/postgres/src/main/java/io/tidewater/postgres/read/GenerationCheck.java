@@ -1,6 +1,6 @@
 package io.tidewater.postgres.read;
 
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.tables.SourceColumn;
 import io.tidewater.postgres.tables.SourceTable;

@@ -1,9 +1,9 @@
 package io.tidewater.postgres.read;
 
 import io.tidewater.base.UserError;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import java.sql.SQLException;

@@ -1,8 +1,8 @@
 package io.tidewater.postgres.read;
 
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.codec.Buffer;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.codec.Buffer;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.tables.MirroredTable;
 import io.tidewater.postgres.tables.RowLimit;

@@ -2,7 +2,7 @@ package io.tidewater.postgres.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgsql.codec.Buffer;
 import java.util.Arrays;
 
 /** A cursor over the fields of one pgoutput message. It is pointed at one message after another. */

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.stream;
 
 import com.google.common.collect.Iterators;
-import io.tidewater.pgwire.codec.Buffer;
+import io.tidewater.pgsql.codec.Buffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.stream;
 
 import com.google.common.base.Utf8;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.postgres.database.DatabaseException;
 import io.tidewater.postgres.database.Link;
 import java.sql.SQLException;

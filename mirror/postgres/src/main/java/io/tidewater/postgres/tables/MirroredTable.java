@@ -1,8 +1,8 @@
 package io.tidewater.postgres.tables;
 
 import com.google.common.collect.Sets;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.filter.Gap;
 import io.tidewater.table.schema.Attributes;

@@ -1,7 +1,7 @@
 package io.tidewater.postgres.tables;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.PgTypes;

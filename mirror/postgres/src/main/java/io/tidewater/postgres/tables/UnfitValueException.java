@@ -1,6 +1,6 @@
 package io.tidewater.postgres.tables;
 
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 
 /** A value that its column's type cannot hold in the mirror: NaN in a fixed numeric, or a timestamp past 294247. */
 public final class UnfitValueException extends RuntimeException {

@@ -3,11 +3,11 @@ package io.tidewater.postgres.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Datum;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.Codecs;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.row.RowReader;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.ColumnType;

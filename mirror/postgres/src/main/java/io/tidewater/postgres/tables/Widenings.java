@@ -1,9 +1,9 @@
 package io.tidewater.postgres.tables;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.codec.TimeZones;
-import io.tidewater.pgwire.codec.ZoneHistory;
+import io.tidewater.pgsql.codec.TimeZones;
+import io.tidewater.pgsql.codec.ZoneHistory;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Conversion;
 import io.tidewater.table.schema.Conversion.Kind;

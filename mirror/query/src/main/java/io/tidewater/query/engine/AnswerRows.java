@@ -1,11 +1,11 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.RowWriter;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.scan.Batch;

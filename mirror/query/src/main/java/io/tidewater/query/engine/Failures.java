@@ -1,8 +1,8 @@
 package io.tidewater.query.engine;
 
 import io.tidewater.dialect.Engine;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.duckdb.DuckException;
 import io.tidewater.scan.ReadException;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.dialect.Engine;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.duckdb.DuckChunk;
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.duckdb.DuckDatabase;

@@ -1,7 +1,7 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.duckdb.DuckQuery;
 import io.tidewater.query.duckdb.DuckType;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tidewater.query.engine;
 
 import com.google.common.base.Stopwatch;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.duckdb.DuckType;
 import io.tidewater.query.engine.WorkerProtocol.Order;
 import io.tidewater.query.engine.WorkerProtocol.Reply;

@@ -1,7 +1,7 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.engine.RunningQuery.Stage;
 import io.tidewater.query.engine.WorkerProtocol.Order;
 import io.tidewater.query.engine.WorkerProtocol.Reply;

@@ -2,7 +2,7 @@ package io.tidewater.query.maintained;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.value.Footprint;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.LongVector;
 import java.util.ArrayList;

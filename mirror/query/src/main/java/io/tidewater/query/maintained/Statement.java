@@ -9,7 +9,7 @@ import io.tidewater.dialect.shape.Finishing;
 import io.tidewater.dialect.shape.NoShapeException;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.follow.Database;
 import io.tidewater.scan.snapshot.Snapshot;

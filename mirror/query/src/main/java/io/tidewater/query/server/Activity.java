@@ -1,8 +1,8 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.system.SystemRows;

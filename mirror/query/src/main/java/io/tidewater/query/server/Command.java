@@ -3,12 +3,12 @@ package io.tidewater.query.server;
 import static java.util.stream.Collectors.joining;
 
 import io.tidewater.dialect.Translator;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.copy.CopyOptions;
-import io.tidewater.pgwire.sql.Quoting;
-import io.tidewater.pgwire.sql.Token;
-import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.tidewater.query.server;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.RowWriter;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import java.util.HashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;

@@ -1,6 +1,6 @@
 package io.tidewater.query.server;
 
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.CatalogRows;
 import io.tidewater.query.system.SearchPath;

@@ -5,7 +5,7 @@ import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.Lookup;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.JavaAnswer;
 import io.tidewater.query.engine.QueryEngine;

@@ -17,7 +17,7 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.shape.ShapedParts;
 import io.tidewater.dialect.value.Footprint;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.QueryEngine;

@@ -1,7 +1,7 @@
 package io.tidewater.query.server;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.RowWriter;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.engine.AnswerRows;
 import java.util.List;

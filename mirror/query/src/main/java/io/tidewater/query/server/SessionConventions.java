@@ -2,9 +2,9 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.dialect.Conventions;
+import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
-import io.tidewater.pgwire.session.Convention;
-import io.tidewater.pgwire.session.SessionSettings;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.table.schema.Attributes;

@@ -2,11 +2,11 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.pgwire.server.Client;
-import io.tidewater.pgwire.session.SessionSettings;
-import io.tidewater.pgwire.session.SettingDefinition;
 import io.tidewater.query.engine.Failures;
 import io.tidewater.query.follow.Database;
 import io.tidewater.query.follow.Mirror;

@@ -1,6 +1,6 @@
 package io.tidewater.query.server;
 
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.settings.SessionSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

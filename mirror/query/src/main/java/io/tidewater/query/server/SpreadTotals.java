@@ -11,7 +11,7 @@ import io.tidewater.dialect.shape.PlainTotals;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.engine.Answer;
 import io.tidewater.query.engine.QueryEngine;
 import io.tidewater.query.engine.StoredValues;

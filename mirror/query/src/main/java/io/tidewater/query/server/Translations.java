@@ -10,7 +10,7 @@ import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Translator;
 import io.tidewater.dialect.shape.LiteralOperands;
 import io.tidewater.dialect.shape.Template;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;

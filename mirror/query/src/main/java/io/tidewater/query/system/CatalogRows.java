@@ -6,7 +6,7 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Column;

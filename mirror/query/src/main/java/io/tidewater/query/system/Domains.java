@@ -3,7 +3,7 @@ package io.tidewater.query.system;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.pgwire.UserType;
+import io.tidewater.pgsql.type.UserType;
 import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;

@@ -2,7 +2,7 @@ package io.tidewater.query.system;
 
 import static java.util.stream.Collectors.joining;
 
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;

@@ -2,7 +2,7 @@ package io.tidewater.query.system;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.pgwire.sql.NameLength;
+import io.tidewater.pgsql.lexer.NameLength;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;

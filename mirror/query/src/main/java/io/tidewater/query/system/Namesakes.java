@@ -1,7 +1,7 @@
 package io.tidewater.query.system;
 
-import io.tidewater.pgwire.PrintedType;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.PrintedType;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Namesake;
 import java.util.List;

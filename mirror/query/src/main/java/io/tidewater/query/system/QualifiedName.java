@@ -1,7 +1,7 @@
 package io.tidewater.query.system;
 
 import io.tidewater.dialect.Relation;
-import io.tidewater.pgwire.sql.Quoting;
+import io.tidewater.pgsql.lexer.Quoting;
 
 record QualifiedName(String schema, String name) {
     static QualifiedName of(Relation relation) {

@@ -1,7 +1,7 @@
 package io.tidewater.query.system;
 
-import io.tidewater.pgwire.session.Convention;
-import io.tidewater.pgwire.sql.NameRules;
+import io.tidewater.pgsql.lexer.NameRules;
+import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;

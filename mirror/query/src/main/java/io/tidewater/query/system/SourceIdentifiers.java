@@ -1,7 +1,7 @@
 package io.tidewater.query.system;
 
 import io.tidewater.dialect.value.SourceEncoding;
-import io.tidewater.pgwire.sql.NameRules;
+import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.table.schema.SourceServer;
 
 /** How the source reads identifiers. */

@@ -1,7 +1,7 @@
 package io.tidewater.query.system;
 
-import io.tidewater.pgwire.sql.Lexer;
-import io.tidewater.pgwire.sql.Token;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;

@@ -1,14 +1,14 @@
 package io.tidewater.query.warm;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgwire.server.Backend;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
-import io.tidewater.pgwire.session.SessionSettings;
-import io.tidewater.pgwire.session.TransactionMode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.Values;
-import io.tidewater.pgwire.codec.EncodedValues;
+import io.tidewater.pgsql.codec.EncodedValues;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
 import java.io.ByteArrayOutputStream;
 import java.time.ZoneId;

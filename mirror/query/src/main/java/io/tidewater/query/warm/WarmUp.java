@@ -8,7 +8,7 @@ import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.pgwire.server.Backend;
 import io.tidewater.query.agree.PeerPort;
 import java.io.IOException;

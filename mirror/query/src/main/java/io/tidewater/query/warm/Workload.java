@@ -2,8 +2,8 @@ package io.tidewater.query.warm;
 
 import com.google.common.collect.EvictingQueue;
 import io.tidewater.base.Environment;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.Values;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tidewater.query.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.Eventually;
 import java.util.ArrayList;

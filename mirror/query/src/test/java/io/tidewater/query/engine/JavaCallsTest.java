@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tidewater.dialect.JavaFunction;
 import io.tidewater.dialect.JavaFunction.Carrier;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.duckdb.DuckConnection;
 import io.tidewater.query.duckdb.DuckDatabase;
 import io.tidewater.query.duckdb.DuckException;

@@ -3,8 +3,8 @@ package io.tidewater.query.server;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.pgwire.session.Convention;
-import io.tidewater.pgwire.session.SessionSettings;
+import io.tidewater.pgsql.settings.Convention;
+import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SessionDefaults;

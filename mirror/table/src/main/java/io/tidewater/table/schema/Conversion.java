@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Datum;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.codec.Codecs;
-import io.tidewater.pgwire.codec.DateTimes;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.Codecs;
+import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.PgType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;

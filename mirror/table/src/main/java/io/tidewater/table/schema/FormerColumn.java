@@ -1,6 +1,6 @@
 package io.tidewater.table.schema;
 
-import io.tidewater.pgwire.codec.TimeZones;
+import io.tidewater.pgsql.codec.TimeZones;
 import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;

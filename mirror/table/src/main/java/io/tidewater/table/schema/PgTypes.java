@@ -1,8 +1,8 @@
 package io.tidewater.table.schema;
 
 import com.google.common.collect.ImmutableBiMap;
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.schema.ColumnType.Kind;
 import java.util.Objects;
 import java.util.Optional;

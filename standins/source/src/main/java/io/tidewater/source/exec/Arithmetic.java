@@ -1,10 +1,10 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.DateTimes;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.DateTimes;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.source.sql.Expression.Operator;
 import io.tidewater.table.schema.Value;
 import java.math.BigDecimal;

@@ -1,7 +1,7 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.sql.Command.Assignment;
 import io.tidewater.source.sql.Expression;
 import io.tidewater.table.schema.Value;

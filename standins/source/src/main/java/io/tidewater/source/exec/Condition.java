@@ -1,9 +1,9 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.source.schema.Decimals;
 import io.tidewater.source.sql.Comparison;
 import io.tidewater.source.sql.Comparison.Operator;

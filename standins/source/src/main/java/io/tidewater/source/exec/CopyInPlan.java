@@ -1,8 +1,8 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.Values;
-import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.source.sql.Command;
 import io.tidewater.table.schema.PgTypes;

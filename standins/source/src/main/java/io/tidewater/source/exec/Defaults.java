@@ -2,9 +2,9 @@ package io.tidewater.source.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.source.schema.Table;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType.Kind;

@@ -1,9 +1,9 @@
 package io.tidewater.source.exec;
 
 import com.google.common.primitives.Bytes;
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.RowWriter;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.source.replica.View;
 import io.tidewater.source.schema.RowCodec;

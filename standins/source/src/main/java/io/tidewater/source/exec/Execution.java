@@ -1,8 +1,8 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.Datum;
-import io.tidewater.pgwire.Values;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.source.txn.Transaction;
 import io.tidewater.table.schema.Value;

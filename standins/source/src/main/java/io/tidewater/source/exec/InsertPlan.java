@@ -1,7 +1,7 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.source.sql.Command;
 import io.tidewater.source.sql.Expression;

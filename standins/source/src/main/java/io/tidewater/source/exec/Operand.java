@@ -2,11 +2,11 @@ package io.tidewater.source.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Codecs;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.source.schema.Decimals;
 import io.tidewater.table.schema.Value;
 import java.math.BigDecimal;

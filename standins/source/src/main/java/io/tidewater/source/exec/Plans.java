@@ -2,9 +2,9 @@ package io.tidewater.source.exec;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.sql.Command;
 import io.tidewater.source.sql.Parser;

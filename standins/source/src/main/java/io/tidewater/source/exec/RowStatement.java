@@ -1,10 +1,10 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.Values;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.source.schema.Table;

@@ -1,16 +1,16 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.Field;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.Values;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.TransactionMode;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.DriverQueries;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
-import io.tidewater.pgwire.session.TransactionMode;
 import io.tidewater.source.replica.View;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.sql.Command;

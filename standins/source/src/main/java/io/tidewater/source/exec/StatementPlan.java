@@ -1,6 +1,6 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.Field;
+import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.source.sql.Command;
 import io.tidewater.source.sql.Comparison;

@@ -1,8 +1,8 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.codec.Codecs;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.Codecs;
 import io.tidewater.source.schema.RowCodec;
 import io.tidewater.source.storage.RowStore;
 import io.tidewater.source.txn.Transaction;

@@ -1,8 +1,8 @@
 package io.tidewater.source.exec;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.PgTypes;

@@ -1,7 +1,7 @@
 package io.tidewater.source.sql;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.copy.CopyOptions;
+import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.tidewater.source.sql;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
-import io.tidewater.pgwire.sql.Quoting;
-import io.tidewater.pgwire.sql.TokenCursor;
-import io.tidewater.pgwire.sql.TypeName;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.pgsql.type.DataType;
 import io.tidewater.source.sql.Command.Alteration;
 import io.tidewater.source.sql.Command.ColumnDefinition;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tidewater.source.sql;
 
-import io.tidewater.pgwire.DataType;
-import io.tidewater.pgwire.PgType;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.PgType;
 import org.jspecify.annotations.Nullable;
 
 /** A value in a statement, before names and types are resolved. */

@@ -1,10 +1,10 @@
 package io.tidewater.source.sql;
 
 import com.google.common.base.Ascii;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.copy.CopyOptions;
-import io.tidewater.pgwire.sql.Token;
-import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
 import io.tidewater.source.sql.Command.Assignment;
 import io.tidewater.source.sql.Command.Item;
 import io.tidewater.source.sql.Command.TableName;

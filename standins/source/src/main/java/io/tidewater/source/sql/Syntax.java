@@ -1,9 +1,9 @@
 package io.tidewater.source.sql;
 
 import com.google.common.base.Ascii;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.sql.Token;
-import io.tidewater.pgwire.sql.TokenCursor;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
 import java.util.List;
 
 /** The small pieces of grammar that all statements share. */

@@ -1,7 +1,7 @@
 package io.tidewater.source.txn;
 
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Entry;
 import io.tidewater.source.commitlog.LogRecord;

@@ -2,8 +2,8 @@ package io.tidewater.source.txn;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,8 +2,8 @@ package io.tidewater.source.txn;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.commitlog.Change;
 import io.tidewater.source.commitlog.LogRecord;
 import io.tidewater.source.lock.DeadlockException;

@@ -2,8 +2,8 @@ package io.tidewater.source.txn;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.RetryPolicy;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Entry;
 import io.tidewater.source.lock.Contention;

@@ -1,8 +1,8 @@
 package io.tidewater.source.txn;
 
 import com.google.common.primitives.Ints;
-import io.tidewater.pgwire.PgException;
-import io.tidewater.pgwire.SqlState;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.commitlog.Block;
 import io.tidewater.source.commitlog.Change;
 import io.tidewater.source.commitlog.ChangeCodec;

@@ -3,7 +3,7 @@ package io.tidewater.source.txn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.tidewater.pgwire.PgException;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.source.commitlog.LogState;
 import io.tidewater.source.commitlog.Retention.Backlog;
 import java.util.OptionalLong;

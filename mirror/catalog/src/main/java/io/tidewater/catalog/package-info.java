@@ -1,2 +1,0 @@
-/** The read-only Iceberg REST catalog. */
-package io.tidewater.catalog;

@@ -1,0 +1,108 @@
+package io.tidewater.iceberg;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidewater.base.Environment;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.Redaction;
+import io.tidewater.table.state.Extent;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The bytes behind one of an Iceberg table's file names. */
+sealed interface Content {
+    int length();
+
+    byte[] read(Environment environment, ObjectStore store, int offset, int count);
+
+    /** Where the bucket has the file, if a client may read it as it is there. */
+    default Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+        return Optional.empty();
+    }
+
+    /** Metadata and deletion vectors, which exist only here. */
+    record Derived(byte[] bytes) implements Content {
+        @Override
+        public int length() {
+            return bytes.length;
+        }
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            return Arrays.copyOfRange(bytes, offset, offset + count);
+        }
+    }
+
+    /** A Parquet file in the bucket, which may be a range of a pack. */
+    record Stored(Extent extent) implements Content {
+        @Override
+        public int length() {
+            return extent.length();
+        }
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            return new Extent(extent.object(), extent.offset() + offset, count).read(environment, store);
+        }
+
+        @Override
+        public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+            return Optional.of(extent);
+        }
+    }
+
+    /** A Parquet file in the bucket that may hold columns which the table no longer has, or bounds of UUIDs. */
+    record Redacted(DataFile file, Set<Integer> keptColumnIds) implements Content {
+        private static final Cache<Redacted, Redaction> RECENT = Caffeine.newBuilder()
+                .weakKeys()
+                .maximumWeight(Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64))
+                .weigher((Redacted _, Redaction redaction) -> 2 * redaction.tail().length)
+                .build();
+
+        @Override
+        public int length() {
+            return file.length();
+        }
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            ByteSource source = ByteSource.of(environment, store, file);
+            byte[] bytes = source.read(offset, count);
+            redaction(source).applyTo(bytes, offset);
+            return bytes;
+        }
+
+        @Override
+        public Optional<Extent> inBucket(Environment environment, ObjectStore store) {
+            return redaction(ByteSource.of(environment, store, file)).isNeeded()
+                    ? Optional.empty()
+                    : Optional.of(new Extent(file.object(), file.offset(), file.length()));
+        }
+
+        private Redaction redaction(ByteSource source) {
+            return RECENT.get(this, _ -> Redaction.keeping(keptColumnIds, file, source));
+        }
+    }
+
+    /** A Parquet file that is made again, to the same bytes, whenever it is not among those read last. */
+    record Rewritten(int length, Supplier<byte[]> rewrite) implements Content {
+        private static final Cache<Rewritten, byte[]> RECENT = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                // The heap has no share for them.
+                .softValues()
+                .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
+                .weigher((Rewritten file, byte[] _) -> file.length)
+                .expireAfterAccess(Duration.ofMinutes(1))
+                .build();
+
+        @Override
+        public byte[] read(Environment environment, ObjectStore store, int offset, int count) {
+            return Arrays.copyOfRange(RECENT.get(this, _ -> rewrite.get()), offset, offset + count);
+        }
+    }
+}

@@ -1,0 +1,294 @@
+package io.tidewater.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Position;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.parquet.EncodedFile;
+import io.tidewater.table.parquet.ParquetReader;
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.LongVector;
+import io.tidewater.table.vector.Mask;
+import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.VectorBuilder;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.io.OutputFileFactory;
+import org.apache.iceberg.metrics.MetricsReporter;
+
+/** Derives one relation's Iceberg v3 table, with one snapshot, from one version. Nothing is written to the store. */
+final class TableDerivation {
+    private static final int FORMAT_VERSION = 3;
+    private static final MetricsReporter SILENT = _ -> {};
+    private static final int DELETE_VECTOR_CACHE_BYTES = 1 << 20;
+    private static final int PARALLEL_READS = 32;
+
+    /** PyIceberg 0.11 compares such a default, a Python object, with a filter's raw number or bytes. */
+    private static final Set<ColumnType.Kind> MISCOMPARED_IN_PYTHON =
+            Set.of(ColumnType.Kind.DATE, ColumnType.Kind.TIMESTAMP, ColumnType.Kind.TIMESTAMPTZ, ColumnType.Kind.UUID);
+
+    private record Part(DataFile file, Content content, Mask hidden) {}
+
+    private final Environment environment;
+    private final ObjectStore store;
+    private final Rewrites rewrites;
+    private final MirrorState state;
+    private final TableState table;
+    private final boolean feed;
+    private final boolean forPython;
+    private final List<Column> columns;
+    private final Set<Integer> presentColumnIds;
+
+    TableDerivation(
+            Environment environment,
+            ObjectStore store,
+            Rewrites rewrites,
+            MirrorState state,
+            Relation relation,
+            boolean forPython) {
+        this.forPython = forPython;
+        this.environment = environment;
+        this.store = store;
+        this.rewrites = rewrites;
+        this.state = state;
+        this.table = state.table(relation.tableId());
+        this.feed = relation.feed();
+        this.columns = feed ? ChangeColumns.of(table.schema()) : table.schema().columns();
+        this.presentColumnIds =
+                ChangeColumns.of(table.schema()).stream().map(Column::id).collect(Collectors.toUnmodifiableSet());
+    }
+
+    IcebergTable derive(UUID mirror, String location) throws IOException {
+        var draft = new DraftTable(emptyTable(mirror, location), state.version().value());
+        var iceberg = new BaseTable(draft, table.schema().name(), SILENT);
+        RowDelta snapshot = iceberg.newRowDelta()
+                .set(
+                        "tidewater.position",
+                        Long.toString(state.applied().position().value()));
+        if (feed) {
+            snapshot.set(
+                    "tidewater.oldest_position",
+                    Long.toString(table.feed().oldestPosition().value()));
+        }
+        Map<String, Content> files = new HashMap<>();
+        var deletes = new BaseDVFileWriter(
+                OutputFileFactory.builderFor(iceberg, 0, 0)
+                        .format(FileFormat.PUFFIN)
+                        .operationId("deletes")
+                        .build(),
+                _ -> null);
+        PartitionSpec spec = PartitionSpec.unpartitioned();
+        List<Part> parts = feed ? feedParts() : targetParts();
+        for (Part part : parts.isEmpty() ? List.of(placeholder()) : parts) {
+            String path = "%s/data/%d.parquet".formatted(location, files.size());
+            files.put(path, part.content());
+            snapshot.addRows(DataFiles.builder(spec)
+                    .withPath(path)
+                    .withFormat(FileFormat.PARQUET)
+                    .withFileSizeInBytes(part.file().length())
+                    .withMetrics(IcebergValues.metrics(part.file(), columns))
+                    .build());
+            part.hidden().forEach(row -> deletes.delete(path, row, spec, null));
+        }
+        deletes.close();
+        deletes.result().deleteFiles().forEach(snapshot::addDeletes);
+        snapshot.commit();
+
+        String metadataLocation = draft.metadataFileLocation("table.metadata.json");
+        TableMetadata metadata = RowLineage.removedFrom(draft.current());
+        String manifestList = metadata.currentSnapshot().manifestListLocation();
+        for (Map.Entry<String, byte[]> file : draft.files().entrySet()) {
+            byte[] bytes = file.getValue();
+            files.put(
+                    file.getKey(),
+                    new Content.Derived(
+                            file.getKey().equals(manifestList) ? RowLineage.removedFromManifestList(bytes) : bytes));
+        }
+        files.put(
+                metadataLocation,
+                new Content.Derived(TableMetadataParser.toJson(metadata).getBytes(UTF_8)));
+        return new IcebergTable(table.schema(), metadata, metadataLocation, files);
+    }
+
+    /**
+     * A file is served as stored unless it lacks a value that Iceberg's schema cannot supply: the position of a large
+     * transaction's chunk, a default such as NaN, a delete's null in place of a default, or a value of a former type.
+     * Then it is written again with every column, rows in place. Dropped columns are blanked, and so are bounds of UUIDs.
+     */
+    private Part part(DataFile file, List<Column> resolved, Mask hidden) {
+        boolean complete = IntStream.range(0, columns.size())
+                .allMatch(i -> file.has(columns.get(i))
+                        || (isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault())
+                                // A refill has hidden all rows of a table's file with a former column.
+                                && !(feed && file.former(columns.get(i)).isPresent())));
+        boolean deletesLackDefaults =
+                feed && mayHoldDeletes(file) && columns.stream().anyMatch(column -> showsDefault(file, column));
+        if (complete && !deletesLackDefaults) {
+            boolean holdsDropped =
+                    file.columns().stream().anyMatch(stats -> !presentColumnIds.contains(stats.columnId()));
+            boolean holdsUuids = columns.stream()
+                    .anyMatch(column -> column.type().kind() == ColumnType.Kind.UUID && file.has(column));
+            return new Part(
+                    file,
+                    holdsDropped || holdsUuids
+                            ? new Content.Redacted(file, presentColumnIds)
+                            : new Content.Stored(new Extent(file.object(), file.offset(), file.length())),
+                    hidden);
+        }
+        Supplier<EncodedFile> rewrite = () -> rewrites.run(file, columns, () -> {
+            var writer = new ParquetWriter(columns, table.schema().keyColumnIds());
+            ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
+                    .blocks(resolved)
+                    .forEachRemaining(
+                            block -> writer.append(deletesLackDefaults ? withBareDeletes(file, block) : block));
+            return writer.finish();
+        });
+        DataFile rewritten = rewrite.get().unplaced();
+        return new Part(
+                rewritten,
+                new Content.Rewritten(rewritten.length(), () -> rewrite.get().bytes()),
+                hidden);
+    }
+
+    /** Of the operations, {@code delete} sorts first. */
+    private static boolean mayHoldDeletes(DataFile segment) {
+        return !(segment.stats(ChangeColumns.OPERATION).min() instanceof Value.OfBytes(byte[] least))
+                || least[0] == 'd';
+    }
+
+    private static boolean showsDefault(DataFile file, Column column) {
+        return !file.has(column) && column.initialDefault().isPresent();
+    }
+
+    private RowBlock withBareDeletes(DataFile segment, RowBlock block) {
+        var operations = (BytesVector) block.column(columns.indexOf(ChangeColumns.OPERATION));
+        return new RowBlock(IntStream.range(0, columns.size())
+                .mapToObj(i -> showsDefault(segment, columns.get(i))
+                        ? ChangeColumns.nullWhereNoRow(block.column(i), operations)
+                        : block.column(i))
+                .toList());
+    }
+
+    private TableMetadata emptyTable(UUID mirror, String location) {
+        Schema schema = IcebergValues.schema(columns);
+        TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
+                .assignUUID(UUID.nameUUIDFromBytes(
+                                "%s/%d/%b".formatted(mirror, table.id(), feed).getBytes(UTF_8))
+                        .toString())
+                .setLocation(location)
+                .setCurrentSchema(schema, schema.highestFieldId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted());
+        return builder.discardChanges().build();
+    }
+
+    private List<Part> targetParts() {
+        var vectors = new DeleteVectors(environment, store, DELETE_VECTOR_CACHE_BYTES);
+        return Lists.partition(List.copyOf(table.files().values()), PARALLEL_READS).stream()
+                .flatMap(wave ->
+                        environment
+                                .inParallel(wave, file -> part(file.file(), columns, vectors.mask(file.deletes())))
+                                .stream())
+                .toList();
+    }
+
+    private List<Part> feedParts() {
+        return table.feed()
+                .steps(page -> page.read(environment, store))
+                .filter(step -> step.lastPosition().isAtOrAfter(table.feed().oldestPosition()))
+                .map(step -> switch (step) {
+                    case Segment segment -> part(segment.file(), segment.resolve(columns), expiredRows(segment));
+                    case Truncation truncation -> truncationRow(truncation);
+                })
+                .toList();
+    }
+
+    private Mask expiredRows(Segment segment) {
+        Position oldest = table.feed().oldestPosition();
+        if (segment.firstPosition().isAtOrAfter(oldest)) {
+            return Mask.NONE;
+        }
+        var positions =
+                (LongVector) ParquetReader.open(segment.file(), ByteSource.of(environment, store, segment.file()))
+                        .readAll(List.of(ChangeColumns.POSITION))
+                        .column(0);
+        return Mask.of(IntStream.range(0, positions.size())
+                .filter(row -> positions.get(row) < oldest.value())
+                .toArray());
+    }
+
+    /** A truncation is a step in the log and a row in the feed, so it gets a file of that one row. */
+    private Part truncationRow(Truncation truncation) {
+        return oneRow(
+                Map.of(
+                        ChangeColumns.POSITION,
+                        new Value.OfLong(truncation.commit().position().value()),
+                        ChangeColumns.SEQUENCE,
+                        new Value.OfLong(truncation.sequence()),
+                        ChangeColumns.COMMIT_TIME,
+                        new Value.OfLong(truncation.commit().timeMicros()),
+                        ChangeColumns.OPERATION,
+                        new Value.OfBytes("truncate".getBytes(UTF_8))),
+                Mask.NONE);
+    }
+
+    /** A deleted row gives an empty table a manifest. Without one, its scans would be planned unseen by {@link Connection}. */
+    private Part placeholder() {
+        return oneRow(Map.of(ChangeColumns.POSITION, new Value.OfLong(0)), Mask.of(0));
+    }
+
+    private Part oneRow(Map<Column, Value> values, Mask hidden) {
+        List<Column> all = ChangeColumns.of(table.schema());
+        var row = new RowBlock(all.stream()
+                .map(column -> {
+                    VectorBuilder vector = VectorBuilder.of(column.type(), 1);
+                    vector.addValue(values.get(column));
+                    return vector.build();
+                })
+                .toList());
+        EncodedFile file = new ParquetWriter(all, List.of(ChangeColumns.POSITION.id()))
+                .append(row)
+                .finish();
+        return new Part(file.unplaced(), new Content.Derived(file.bytes()), hidden);
+    }
+
+    private boolean isSuppliedBySchema(Column column, Optional<Value> missing) {
+        return missing.equals(column.initialDefault().map(value -> IcebergValues.schemaDefault(column.type(), value)))
+                && !(forPython
+                        && missing.isPresent()
+                        && MISCOMPARED_IN_PYTHON.contains(column.type().kind()));
+    }
+}

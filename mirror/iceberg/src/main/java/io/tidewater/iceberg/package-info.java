@@ -1,0 +1,2 @@
+/** The read-only Iceberg REST catalog. */
+package io.tidewater.iceberg;

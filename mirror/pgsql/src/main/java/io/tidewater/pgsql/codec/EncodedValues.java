@@ -1,0 +1,120 @@
+package io.tidewater.pgsql.codec;
+
+import io.tidewater.pgsql.lexer.LiteralRules;
+import io.tidewater.pgsql.lexer.Numerals;
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Values that lie in one array of bytes and are decoded when asked for. Refilled for each statement or row. */
+public final class EncodedValues implements Values {
+    private static final PgType[] TYPES = PgType.values();
+
+    private byte[] bytes = {};
+    private ZoneId zone = ZoneOffset.UTC;
+    private InputStyle style = InputStyle.USUAL;
+    private int size;
+    /** Indexes into {@link #TYPES}. Storing references in a long-lived array would make work for the collector. */
+    private int[] types = {};
+
+    private boolean[] binary = {};
+    private Supplier<LiteralRules> rules = () -> LiteralRules.USUAL;
+    private int[] offsets = {};
+    private int[] lengths = {};
+
+    /** Starts over with {@code count} values, each of which must then be {@linkplain #set set}. */
+    public void reset(byte[] array, int count, ZoneId sessionZone) {
+        bytes = array;
+        size = count;
+        zone = sessionZone;
+        if (types.length < count) {
+            types = new int[count];
+            binary = new boolean[count];
+            offsets = new int[count];
+            lengths = new int[count];
+        }
+    }
+
+    public void readNumbersBy(Supplier<LiteralRules> sessionRules) {
+        rules = sessionRules;
+    }
+
+    public void readTextAs(InputStyle sessionStyle) {
+        style = sessionStyle;
+    }
+
+    /** @param length negative for NULL */
+    public void set(int index, PgType type, boolean isBinary, int offset, int length) {
+        types[index] = type.ordinal();
+        binary[index] = isBinary;
+        offsets[index] = offset;
+        lengths[index] = length;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public PgType type(int index) {
+        return TYPES[types[Objects.checkIndex(index, size)]];
+    }
+
+    @Override
+    public boolean isNull(int index) {
+        return lengths[Objects.checkIndex(index, size)] < 0;
+    }
+
+    @Override
+    public void read(int index, DataType target, Datum into) {
+        checkAbbreviations(index);
+        if (isNull(index)) {
+            into.setNull();
+        } else if (!binary[index] && style.affects(type(index))) {
+            String text = new String(bytes, offsets[index], lengths[index], StandardCharsets.UTF_8);
+            Codecs.cast(style.respell(text, type(index)), type(index), target, zone, into);
+        } else {
+            Codecs.decode(type(index), binary[index], bytes, offsets[index], lengths[index], target, zone, into);
+        }
+    }
+
+    private void checkAbbreviations(int index) {
+        if (!style.abbreviations().isEmpty()
+                && (type(index) == PgType.TIMESTAMPTZ || type(index) == PgType.TIMESTAMPTZ_ARRAY)
+                && !binary[index]
+                && !isNull(index)
+                && rules.get().version() >= OwnAbbreviations.SINCE) {
+            style.abbreviations().checkText(new String(bytes, offsets[index], lengths[index], StandardCharsets.UTF_8));
+        }
+    }
+
+    @Override
+    public @Nullable String text(int index) {
+        var value = new Datum();
+        DataType type = DataType.of(type(index));
+        asLaterNumbers(index)
+                .ifPresentOrElse(plain -> Codecs.parse(plain, type, zone, value), () -> read(index, type, value));
+        return value.isNull() ? null : Codecs.format(type, value, zone);
+    }
+
+    /** The usual spelling of numbers that later versions read otherwise, if the session follows one. */
+    private Optional<String> asLaterNumbers(int index) {
+        PgType type = type(index);
+        if (binary[index] || isNull(index) || !Numerals.hasMoreSpellings(type)) {
+            return Optional.empty();
+        }
+        String text = new String(bytes, offsets[index], lengths[index], StandardCharsets.UTF_8);
+        return Numerals.mayDiffer(text, type) && rules.get().version() >= Numerals.SINCE
+                ? Optional.of(Numerals.respell(text, type))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,157 @@
+package io.tidewater.pgsql.codec;
+
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.PgType;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An array of any shape, with each element as text.
+ *
+ * @param dimensions none for an empty array
+ * @param elements in row-major order
+ */
+public record PgArray(List<Dimension> dimensions, List<@Nullable String> elements) {
+    static final int MAX_DIMENSIONS = 6;
+
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)\\A(null)?\\z|[{}\"\\\\\\s]");
+
+    public record Dimension(int length, int lowerBound) {}
+
+    public static PgArray of(List<@Nullable String> elements) {
+        return new PgArray(elements.isEmpty() ? List.of() : List.of(new Dimension(elements.size(), 1)), elements);
+    }
+
+    /** Reads a literal such as {@code {1,NULL,"a b"}}, without looking into its elements. */
+    public static PgArray parse(String text) {
+        return parse(text, ',');
+    }
+
+    public static PgArray parse(String text, char delimiter) {
+        return new ArrayParser(text, delimiter).parse();
+    }
+
+    /** An array of the same shape, with each element that is not null changed. */
+    public PgArray map(UnaryOperator<String> change) {
+        List<@Nullable String> changed = new ArrayList<>(elements.size());
+        elements.forEach(it -> changed.add(it == null ? null : change.apply(it)));
+        return new PgArray(dimensions, changed);
+    }
+
+    /** The same array with each element as PostgreSQL prints it. */
+    PgArray normalized(DataType elementType, ZoneId zone) {
+        return map(it -> Codecs.normalize(it, elementType, zone));
+    }
+
+    static PgArray readBinary(PgType type, byte[] bytes, int from, int to, ZoneId zone) {
+        ByteBuffer in = ByteBuffer.wrap(bytes, from, to - from);
+        int count = nextInt(type, in);
+        nextInt(type, in); // Whether there are nulls.
+        if (count < 0
+                || count > MAX_DIMENSIONS
+                || nextInt(type, in) != type.element().oid()) {
+            throw Strings.invalidBinary(type);
+        }
+        List<Dimension> dimensions = new ArrayList<>();
+        long size = Math.min(count, 1);
+        for (int i = 0; i < count; i++) {
+            dimensions.add(new Dimension(nextInt(type, in), nextInt(type, in)));
+            size *= dimensions.getLast().length();
+            if (size < 0 || size > in.remaining()) {
+                throw Strings.invalidBinary(type);
+            }
+        }
+        List<@Nullable String> elements = new ArrayList<>();
+        var element = new Datum();
+        DataType elementType = DataType.of(type.element());
+        while (elements.size() < size) {
+            int length = nextInt(type, in);
+            if (length < -1 || length > in.remaining()) {
+                throw Strings.invalidBinary(type);
+            }
+            if (length >= 0) {
+                Input.binary(elementType, bytes, in.position(), in.position() + length, zone, element);
+                in.position(in.position() + length);
+            }
+            elements.add(length < 0 ? null : Codecs.format(elementType, element, zone));
+        }
+        if (in.hasRemaining()) {
+            throw Strings.invalidBinary(type);
+        }
+        return new PgArray(size == 0 ? List.of() : dimensions, elements);
+    }
+
+    private static int nextInt(PgType type, ByteBuffer in) {
+        if (in.remaining() < 4) {
+            throw Strings.invalidBinary(type);
+        }
+        return in.getInt();
+    }
+
+    void writeBinary(PgType elementType, ZoneId zone, Buffer out) {
+        writeBinary(elementType.oid(), element -> Output.writeBinary(elementType, element, zone, out), out);
+    }
+
+    void writeBinary(int elementOid, Consumer<String> writeElement, Buffer out) {
+        out.putInt(dimensions.size());
+        out.putInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
+        out.putInt(elementOid);
+        for (Dimension dimension : dimensions) {
+            out.putInt(dimension.length());
+            out.putInt(dimension.lowerBound());
+        }
+        for (String element : elements) {
+            if (element == null) {
+                out.putInt(-1);
+            } else {
+                out.putSized(() -> writeElement.accept(element));
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return toString(',');
+    }
+
+    public String toString(char delimiter) {
+        if (dimensions.isEmpty()) {
+            return "{}";
+        }
+        var out = new StringBuilder();
+        if (dimensions.stream().anyMatch(dimension -> dimension.lowerBound() != 1)) {
+            dimensions.forEach(
+                    it -> out.append("[" + it.lowerBound() + ":" + (it.lowerBound() + it.length() - 1) + "]"));
+            out.append('=');
+        }
+        append(0, elements.iterator(), delimiter, out);
+        return out.toString();
+    }
+
+    private void append(int depth, Iterator<@Nullable String> remaining, char delimiter, StringBuilder out) {
+        if (depth == dimensions.size()) {
+            String element = remaining.next();
+            if (element != null
+                    && (element.indexOf(delimiter) >= 0
+                            || NEEDS_QUOTES.matcher(element).find())) {
+                element = '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+            }
+            out.append(element == null ? "NULL" : element);
+            return;
+        }
+        for (int i = 0; i < dimensions.get(depth).length(); i++) {
+            out.append(i == 0 ? '{' : delimiter);
+            append(depth + 1, remaining, delimiter, out);
+        }
+        out.append('}');
+    }
+}

@@ -1,0 +1,136 @@
+package io.tidewater.pgsql.codec;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tidewater.pgsql.type.DataType;
+import io.tidewater.pgsql.type.Datum;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.RowWriter;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes cells straight into a buffer. Subclasses add what goes around each cell and row. */
+public abstract class RowEncoder implements RowWriter {
+    protected final Buffer out;
+
+    private final List<Field> fields;
+    private final DataType[] types;
+    private final boolean[] binary;
+    private final ZoneId zone;
+    private final Datum parsed = new Datum();
+    private int column;
+    private int cellStart;
+
+    protected RowEncoder(List<Field> fields, boolean[] binary, ZoneId zone, Buffer out) {
+        this.types = fields.stream().map(Field::type).toArray(DataType[]::new);
+        this.fields = fields;
+        this.binary = binary;
+        this.zone = zone;
+        this.out = out;
+    }
+
+    protected abstract void beforeCell(int index);
+
+    /** The cell's bytes reach from {@code start} to the buffer's end. */
+    protected abstract void afterCell(int index, int start);
+
+    protected abstract void afterNull(int start);
+
+    public void beginRow() {
+        column = 0;
+    }
+
+    public void endRow() {
+        checkState(column == types.length, "Wrote %s cells for %s fields", column, types.length);
+    }
+
+    private DataType begin() {
+        beforeCell(column);
+        cellStart = out.size();
+        return types[column];
+    }
+
+    private void end() {
+        afterCell(column++, cellStart);
+    }
+
+    @Override
+    public final void writeNull() {
+        begin();
+        afterNull(cellStart);
+        column++;
+    }
+
+    @Override
+    public final void writeLong(long value) {
+        Output.writeLong(begin(), binary[column], value, zone, out);
+        end();
+    }
+
+    @Override
+    public final void writeBytes(byte[] bytes, int offset, int length) {
+        DataType type = begin();
+        Field.Printed printed = binary[column] ? fields.get(column).printed() : null;
+        if (printed == null) {
+            Output.writeBytes(type, binary[column], bytes, offset, offset + length, zone, out);
+        } else {
+            PrintedOutput.writeBinary(printed, new String(bytes, offset, length, StandardCharsets.UTF_8), zone, out);
+        }
+        end();
+    }
+
+    @Override
+    public final void writeDecimal(long unscaled, int scale) {
+        beginAs(PgType.NUMERIC);
+        Output.writeDecimal(binary[column], unscaled, scale, out);
+        end();
+    }
+
+    @Override
+    public final void writeDecimal(BigDecimal value) {
+        beginAs(PgType.NUMERIC);
+        Output.writeDecimal(binary[column], value, out);
+        end();
+    }
+
+    @Override
+    public final void writeInterval(int months, int days, long micros) {
+        beginAs(PgType.INTERVAL);
+        var interval = new Interval(months, days, micros);
+        if (binary[column]) {
+            interval.writeBinary(out);
+        } else {
+            out.putAscii(interval.toString());
+        }
+        end();
+    }
+
+    @Override
+    public final void writeText(@Nullable String text) {
+        if (text == null) {
+            writeNull();
+            return;
+        }
+        DataType declared = begin();
+        // A numeric with a modifier may be NaN, which only the plain type can hold.
+        DataType type = text.equals("NaN") ? DataType.of(declared.base()) : declared;
+        Codecs.parse(text, type, zone, parsed);
+        Output.write(type, binary[column], parsed, zone, out);
+        end();
+    }
+
+    @Override
+    public final void writeArray(List<@Nullable String> elements) {
+        writeText(PgArray.of(elements).toString());
+    }
+
+    private void beginAs(PgType expected) {
+        DataType type = begin();
+        checkArgument(type.base() == expected, "Wrote a %s into a field of type %s", expected, type);
+    }
+}

@@ -1,0 +1,2 @@
+/** COPY's text and CSV formats. */
+package io.tidewater.pgsql.copy;

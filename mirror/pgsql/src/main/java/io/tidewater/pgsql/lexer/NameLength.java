@@ -1,0 +1,45 @@
+package io.tidewater.pgsql.lexer;
+
+import com.google.common.base.Ascii;
+
+/** How an encoding measures a name, which PostgreSQL cuts to 63 bytes. */
+public enum NameLength {
+    UTF8,
+    /** No encoding keeps more of a name. */
+    ONE_BYTE,
+    /** Beyond ASCII. The rare characters that have more are counted as two. */
+    TWO_BYTES;
+
+    static final int MAX_BYTES = 63;
+    private static final String FEED_SUFFIX = "$changes";
+
+    /** A feed's suffix comes on top of the limit. Cut off, it would leave the name of the table itself. */
+    public String cut(String name) {
+        return name.endsWith(FEED_SUFFIX)
+                ? head(name.substring(0, name.length() - FEED_SUFFIX.length()), MAX_BYTES) + FEED_SUFFIX
+                : head(name, MAX_BYTES);
+    }
+
+    /** As much of the name as leaves room for a suffix in ASCII, and that suffix. */
+    public String join(String name, String suffix) {
+        return head(name, MAX_BYTES - suffix.length()) + suffix;
+    }
+
+    private String head(String name, int mostBytes) {
+        int bytes = 0;
+        for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
+            bytes += width(name.codePointAt(at));
+            if (bytes > mostBytes) {
+                return name.substring(0, at);
+            }
+        }
+        return name;
+    }
+
+    private int width(int character) {
+        if (character <= Ascii.MAX || this == ONE_BYTE) {
+            return 1;
+        }
+        return this == TWO_BYTES || character < 0x800 ? 2 : Character.charCount(character) + 2;
+    }
+}

@@ -1,0 +1,2 @@
+/** PostgreSQL's lexical rules, for the parsers of the source and the query nodes. */
+package io.tidewater.pgsql.lexer;

@@ -1,0 +1,2 @@
+/** PostgreSQL's errors. The packages below hold its types, lexer and settings. */
+package io.tidewater.pgsql;

@@ -1,0 +1,280 @@
+package io.tidewater.pgsql.settings;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.pgsql.settings.SessionCommand.ModeChange;
+import io.tidewater.pgsql.settings.TransactionMode.Isolation;
+import io.tidewater.pgsql.type.PgType;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The grammar of {@link SessionCommand}. */
+final class SessionCommandParser {
+    private static final ImmutableMap<String, Function<SessionCommandParser, SessionCommand>> BY_FIRST_WORD =
+            ImmutableMap.<String, Function<SessionCommandParser, SessionCommand>>builder()
+                    .put("begin", parser -> parser.begin("BEGIN"))
+                    .put("start", parser -> parser.begin("START TRANSACTION"))
+                    .put("commit", parser -> parser.end(true))
+                    .put("end", parser -> parser.end(true))
+                    .put("rollback", parser -> parser.end(false))
+                    .put("abort", parser -> parser.end(false))
+                    .put("savepoint", parser -> new SessionCommand.Savepoint(parser.tokens.expectName()))
+                    .put("release", parser -> new SessionCommand.Release(parser.savepointName()))
+                    .put("set", SessionCommandParser::set)
+                    .put("reset", SessionCommandParser::reset)
+                    .put("show", SessionCommandParser::show)
+                    .put("discard", SessionCommandParser::discard)
+                    .put("prepare", SessionCommandParser::prepare)
+                    .put("execute", SessionCommandParser::execute)
+                    .put("deallocate", SessionCommandParser::deallocate)
+                    .put("unlisten", SessionCommandParser::unlisten)
+                    .buildOrThrow();
+
+    private final TokenCursor tokens;
+
+    private SessionCommandParser(String sql) {
+        tokens = TokenCursor.of(sql);
+        tokens.next();
+    }
+
+    static Optional<SessionCommand> parse(String sql) {
+        Token first = new Lexer(sql).next();
+        var rule = first.kind() == Token.Kind.WORD ? BY_FIRST_WORD.get(first.text()) : null;
+        if (rule == null) {
+            return Optional.empty();
+        }
+        var parser = new SessionCommandParser(sql);
+        SessionCommand command = rule.apply(parser);
+        parser.tokens.expectEnd();
+        return Optional.of(command);
+    }
+
+    private SessionCommand begin(String tag) {
+        if (tag.equals("BEGIN")) {
+            skipNoiseWord();
+        } else {
+            tokens.expectKeyword("transaction");
+        }
+        return new SessionCommand.Begin(tag, modes());
+    }
+
+    private SessionCommand end(boolean commit) {
+        if (tokens.peekKeyword("prepared")) {
+            throw tokens.unsupported("two-phase commit");
+        }
+        skipNoiseWord();
+        if (!commit && tokens.acceptKeyword("to")) {
+            return new SessionCommand.RollbackTo(savepointName());
+        }
+        tokens.acceptKeywords("and", "no", "chain");
+        return new SessionCommand.End(commit, tokens.acceptKeywords("and", "chain"));
+    }
+
+    private void skipNoiseWord() {
+        if (!tokens.acceptKeyword("work")) {
+            tokens.acceptKeyword("transaction");
+        }
+    }
+
+    private String savepointName() {
+        if (tokens.peek(1).isIdentifier()) {
+            tokens.expectKeyword("savepoint");
+        }
+        return tokens.expectName();
+    }
+
+    private ModeChange modes() {
+        Isolation isolation = null;
+        Boolean readOnly = null;
+        while (!tokens.atEnd()) {
+            if (tokens.acceptKeywords("isolation", "level")) {
+                isolation = isolation();
+            } else if (tokens.acceptKeywords("read", "only")) {
+                readOnly = true;
+            } else if (tokens.acceptKeywords("read", "write")) {
+                readOnly = false;
+            } else if (tokens.peekKeyword("snapshot")) {
+                throw tokens.unsupported("SET TRANSACTION SNAPSHOT");
+            } else {
+                tokens.acceptKeyword("not");
+                tokens.expectKeyword("deferrable");
+            }
+            tokens.acceptSymbol(",");
+        }
+        return new ModeChange(isolation, readOnly);
+    }
+
+    private Isolation isolation() {
+        for (Isolation level : Isolation.values()) {
+            if (tokens.acceptKeywords(level.sqlName().split(" ", -1))) {
+                return level;
+            }
+        }
+        throw tokens.syntaxError();
+    }
+
+    private SessionCommand set() {
+        if (tokens.acceptKeywords("session", "characteristics", "as", "transaction")) {
+            return new SessionCommand.SetDefaultMode(modes());
+        }
+        if (tokens.acceptKeywords("session", "authorization", "default")) {
+            return new SessionCommand.NothingToDo("SET");
+        }
+        boolean local =
+                tokens.peek(1).isIdentifier() && !tokens.acceptKeyword("session") && tokens.acceptKeyword("local");
+        if (tokens.acceptKeyword("transaction")) {
+            return new SessionCommand.SetTransaction(modes());
+        }
+        if (tokens.peekKeyword("role") || tokens.peekKeyword("authorization") || tokens.peekKeyword("constraints")) {
+            throw tokens.unsupported("SET " + Ascii.toUpperCase(tokens.peek().text()));
+        }
+        String name;
+        if (tokens.acceptKeywords("time", "zone")) {
+            name = "TimeZone";
+            if (tokens.acceptKeyword("local")) {
+                return new SessionCommand.Assign("SET", name, null, local);
+            } else if (tokens.peekKeyword("interval")) {
+                throw tokens.unsupported("SET TIME ZONE INTERVAL")
+                        .withHint("Give the zone's name, or its offset in hours.");
+            }
+        } else if (tokens.acceptKeyword("names")) {
+            name = "client_encoding";
+        } else if (tokens.acceptKeyword("schema")) {
+            name = "search_path";
+        } else {
+            name = name();
+            if (!tokens.acceptSymbol("=")) {
+                tokens.expectKeyword("to");
+            }
+        }
+        boolean listsNames = Ascii.equalsIgnoreCase(name, "search_path");
+        String value = tokens.acceptKeyword("default")
+                ? null
+                : String.join(
+                        ", ", tokens.commaSeparated(() -> listsNames ? Quoting.identifierIfNeeded(value()) : value()));
+        return assignment(name, value, local);
+    }
+
+    private static SessionCommand assignment(String name, @Nullable String value, boolean local) {
+        if (value != null && name.equals("transaction_read_only")) {
+            return new SessionCommand.SetTransaction(new ModeChange(null, value.matches("(?i)on|t|true|yes|1")));
+        }
+        if (value != null && name.equals("transaction_isolation")) {
+            return new SessionCommand.SetTransaction(
+                    new ModeChange(new SessionCommandParser("as " + value).isolation(), null));
+        }
+        return new SessionCommand.Assign("SET", name, value, local);
+    }
+
+    private String value() {
+        String sign = tokens.acceptSymbol("-") ? "-" : "";
+        tokens.acceptSymbol("+");
+        return switch (tokens.peek().kind()) {
+            case WORD, QUOTED_IDENTIFIER, STRING, INTEGER, DECIMAL ->
+                sign + tokens.next().text();
+            case BIT_STRING, PARAMETER, SYMBOL, END -> throw tokens.syntaxError();
+        };
+    }
+
+    private String name() {
+        if (tokens.acceptKeywords("time", "zone")) {
+            return "TimeZone";
+        }
+        if (tokens.acceptKeywords("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        if (tokens.acceptKeywords("session", "authorization")) {
+            return "session_authorization";
+        }
+        var name = new StringJoiner(".");
+        do {
+            name.add(tokens.expectIdentifier());
+        } while (tokens.acceptSymbol("."));
+        return name.toString();
+    }
+
+    private SessionCommand reset() {
+        if (tokens.acceptKeyword("role") || tokens.acceptKeywords("session", "authorization")) {
+            return new SessionCommand.NothingToDo("RESET");
+        }
+        return tokens.acceptKeyword("all")
+                ? new SessionCommand.ResetAll()
+                : new SessionCommand.Assign("RESET", name(), null, false);
+    }
+
+    private SessionCommand show() {
+        return tokens.acceptKeyword("all") ? new SessionCommand.ShowAll() : new SessionCommand.Show(name());
+    }
+
+    private SessionCommand discard() {
+        for (String kind : List.of("plans", "sequences", "temp", "temporary")) {
+            if (tokens.acceptKeyword(kind)) {
+                return new SessionCommand.NothingToDo("DISCARD " + Ascii.toUpperCase(kind.replace("orary", "")));
+            }
+        }
+        tokens.expectKeyword("all");
+        return new SessionCommand.DiscardAll();
+    }
+
+    private SessionCommand prepare() {
+        if (tokens.peekKeyword("transaction") && tokens.peek(1).kind() == Token.Kind.STRING) {
+            throw tokens.unsupported("two-phase commit");
+        }
+        String name = tokens.expectName();
+        List<PgType> types = tokens.peekSymbol("(")
+                ? tokens.parenthesized(() -> TypeName.parse(tokens).resolve().base())
+                : List.of();
+        tokens.expectKeyword("as");
+        if (!tokens.peekSymbol("(")
+                && Stream.of("select", "with", "values", "table", "insert", "update", "delete")
+                        .noneMatch(tokens::peekKeyword)) {
+            throw tokens.syntaxError();
+        }
+        int start = tokens.peek().start();
+        tokens.reset(Integer.MAX_VALUE);
+        return new SessionCommand.Prepare(
+                name, types, " ".repeat(start) + tokens.sql().substring(start));
+    }
+
+    private SessionCommand execute() {
+        return new SessionCommand.Execute(
+                tokens.expectName(), tokens.peekSymbol("(") ? tokens.parenthesized(this::expression) : List.of());
+    }
+
+    /** The text up to the next comma or closing parenthesis that is not nested. */
+    private String expression() {
+        int start = tokens.peek().start();
+        int depth = 0;
+        do {
+            if (tokens.atEnd() || (depth == 0 && (tokens.peekSymbol(",") || tokens.peekSymbol(")")))) {
+                throw tokens.syntaxError();
+            }
+            Token token = tokens.next();
+            depth += token.isSymbol("(") || token.isSymbol("[")
+                    ? 1
+                    : token.isSymbol(")") || token.isSymbol("]") ? -1 : 0;
+        } while (depth > 0 || !(tokens.peekSymbol(",") || tokens.peekSymbol(")")));
+        return tokens.sql().substring(start, tokens.peek(-1).end());
+    }
+
+    private SessionCommand deallocate() {
+        tokens.acceptKeyword("prepare");
+        return new SessionCommand.Deallocate(tokens.acceptKeyword("all") ? null : tokens.expectName());
+    }
+
+    private SessionCommand unlisten() {
+        if (!tokens.acceptSymbol("*")) {
+            tokens.expectName();
+        }
+        return new SessionCommand.NothingToDo("UNLISTEN");
+    }
+}

@@ -1,0 +1,303 @@
+package io.tidewater.pgsql.settings;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.DateStyle;
+import io.tidewater.pgsql.codec.InputStyle;
+import io.tidewater.pgsql.codec.IntervalStyle;
+import io.tidewater.pgsql.codec.OwnAbbreviations;
+import io.tidewater.pgsql.codec.TimeZones;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's settings. As in PostgreSQL, names ignore case and a rollback undoes SET. Not thread-safe. */
+public final class SessionSettings {
+    private static final int MAX_SETTINGS = 1000;
+    private static final int MAX_VALUE_LENGTH = 10_000;
+    /**
+     * What is reported for a default that is still to come. Setting it resets, because that is how a pool undoes one client's
+     * SET for the next. Drivers want a zone, and a DateStyle that begins with ISO.
+     */
+    private static final Map<String, String> PLACEHOLDERS =
+            Map.of("timezone", "(inherited)", "datestyle", "ISO, (inherited)", "intervalstyle", "(inherited)");
+
+    private final Map<String, SettingDefinition> definitions = new TreeMap<>();
+    private final Map<String, String> reported = new HashMap<>();
+    private final Map<String, String> startup;
+
+    /** What RESET returns to. */
+    private ImmutableMap<String, String> defaults;
+
+    private State committed;
+    private State state;
+    private boolean unreported = true;
+    private boolean provisional;
+
+    /**
+     * The values at one moment, with the ones that every statement needs already parsed.
+     *
+     * @param given what SET has laid over the defaults
+     * @param lasting the same without SET LOCAL
+     */
+    public record State(
+            ImmutableMap<String, String> defaults,
+            ImmutableMap<String, String> given,
+            ImmutableMap<String, String> lasting,
+            ImmutableMap<String, String> values,
+            ZoneId zone,
+            InputStyle inputStyle,
+            Duration statementTimeout,
+            Duration idleInTransactionTimeout,
+            TransactionMode defaultMode) {
+        static State of(ImmutableMap<String, String> defaults, Map<String, String> given, Map<String, String> lasting) {
+            var values = ImmutableMap.<String, String>builder()
+                    .putAll(defaults)
+                    .putAll(given)
+                    .buildKeepingLast();
+            BinaryOperator<String> known = (name, otherwise) ->
+                    Convention.UNKNOWN.equals(values.get(name)) ? otherwise : requireNonNull(values.get(name));
+            UnaryOperator<String> get = name -> requireNonNull(values.get(name));
+            return new State(
+                    defaults,
+                    ImmutableMap.copyOf(given),
+                    ImmutableMap.copyOf(lasting),
+                    values,
+                    TimeZones.ofSetting(known.apply("timezone", "UTC")),
+                    new InputStyle(
+                            dateStyle(values).order(),
+                            IntervalStyle.named(known.apply("intervalstyle", "postgres")),
+                            OwnAbbreviations.ofSetting(known.apply("timezone", "UTC"))),
+                    SettingValues.parseDuration(get.apply("statement_timeout")),
+                    SettingValues.parseDuration(get.apply("idle_in_transaction_session_timeout")),
+                    new TransactionMode(
+                            TransactionMode.Isolation.parse(
+                                    known.apply("default_transaction_isolation", "repeatable read")),
+                            get.apply("default_transaction_read_only").equals("on")));
+        }
+    }
+
+    /** @param startup values from the start-up packet */
+    public SessionSettings(List<SettingDefinition> extra, Map<String, String> startup) {
+        Stream.concat(StandardSettings.ALL.stream(), extra.stream()).forEach(it -> definitions.put(key(it.name()), it));
+        this.startup = startup;
+        defaults = layered(Map.of(), Map.of());
+        committed = state = State.of(defaults, Map.of(), Map.of());
+    }
+
+    /**
+     * Takes another server's defaults for all that neither the start-up packet nor SET has given. A value that is not
+     * valid here becomes {@link Convention#UNKNOWN}.
+     *
+     * @param ofRole those of the role or the database, which beat the server's
+     */
+    public void inherit(Map<String, String> ofServer, Map<String, String> ofRole) {
+        defaults = layered(ofServer, ofRole);
+        restore(state);
+    }
+
+    /** Says whether the defaults to {@link #inherit} are still to come. Until then a client learns no stand-in for them. */
+    public void markProvisional(boolean awaited) {
+        unreported |= provisional != awaited;
+        provisional = awaited;
+    }
+
+    private boolean isStandIn(Convention convention, State at) {
+        return provisional
+                && !at.given.containsKey(key(convention.setting()))
+                && startup.keySet().stream().noneMatch(name -> Ascii.equalsIgnoreCase(name, convention.setting()));
+    }
+
+    /** The mode of a transaction that began under these values. An isolation that is not known keeps its snapshot. */
+    public TransactionMode defaultMode(State atBegin) {
+        TransactionMode mode = rebased(atBegin).defaultMode;
+        return isStandIn(Convention.ISOLATION, atBegin)
+                ? new TransactionMode(TransactionMode.Isolation.REPEATABLE_READ, mode.readOnly())
+                : mode;
+    }
+
+    /** As in PostgreSQL, half a DateStyle takes its other half from the server's, never from the role's. */
+    private ImmutableMap<String, String> layered(Map<String, String> ofServer, Map<String, String> ofRole) {
+        Map<String, String> values = new HashMap<>();
+        definitions.forEach((key, definition) -> values.put(key, definition.defaultValue()));
+        ofServer.forEach((name, value) -> values.put(key(name), inherited(name, value, DateStyle.USUAL)));
+        DateStyle servers = dateStyle(values);
+        ofRole.forEach((name, value) -> values.put(key(name), inherited(name, value, servers)));
+        startup.forEach((name, value) -> values.put(key(name), checked(name, value, servers)));
+        return ImmutableMap.copyOf(values);
+    }
+
+    private String inherited(String name, String value, DateStyle earlier) {
+        try {
+            return checked(name, value, earlier);
+        } catch (PgException _) {
+            return Convention.UNKNOWN;
+        }
+    }
+
+    private static DateStyle dateStyle(Map<String, String> values) {
+        String value = requireNonNull(values.get("datestyle"));
+        return value.equals(Convention.UNKNOWN) ? DateStyle.USUAL : DateStyle.USUAL.with(value);
+    }
+
+    /** @throws PgException 42704 for an unknown name */
+    public String get(String name) {
+        return find(name).orElseThrow(() -> unknown(name));
+    }
+
+    public Optional<String> find(String name) {
+        return Optional.ofNullable(state.values.get(key(name)));
+    }
+
+    public boolean getBoolean(String name) {
+        return get(name).equals("on");
+    }
+
+    public long getLong(String name) {
+        return Long.parseLong(get(name));
+    }
+
+    public Duration getDuration(String name) {
+        return SettingValues.parseDuration(get(name));
+    }
+
+    public ZoneId zone() {
+        return state.zone;
+    }
+
+    /** Zero means no limit. */
+    public Duration statementTimeout() {
+        return state.statementTimeout;
+    }
+
+    /** Every setting by its proper name, in order. */
+    public Map<String, String> all() {
+        Map<String, String> all = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        state.values.forEach((key, value) -> all.put(properName(key), value));
+        return all;
+    }
+
+    public String properName(String name) {
+        SettingDefinition definition = definitions.get(key(name));
+        return definition == null ? name : definition.name();
+    }
+
+    /** Sets a value, or with null resets it. A local value lasts until the transaction ends. */
+    public void set(String name, @Nullable String value, boolean local) {
+        Map<String, String> given = new HashMap<>(state.given);
+        Map<String, String> lasting = new HashMap<>(state.lasting);
+        boolean resets = value == null || value.equals(PLACEHOLDERS.get(key(name)));
+        String checked = resets && defaults.containsKey(key(name))
+                ? null
+                : checked(name, requireNonNullElse(value, ""), dateStyle(state.values));
+        given.compute(key(name), (_, _) -> checked);
+        if (defaults.size() + given.size() > MAX_SETTINGS) {
+            throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_SETTINGS + " settings");
+        }
+        if (!local) {
+            lasting.compute(key(name), (_, _) -> checked);
+        }
+        restore(State.of(defaults, given, lasting));
+    }
+
+    public void resetAll() {
+        restore(State.of(defaults, Map.of(), Map.of()));
+    }
+
+    /** An immutable copy, which is the same object for as long as nothing changes. */
+    public State state() {
+        return state;
+    }
+
+    public void restore(State earlier) {
+        State next = rebased(earlier);
+        unreported |= !state.equals(next);
+        state = next;
+    }
+
+    private State rebased(State earlier) {
+        return earlier.defaults.equals(defaults) ? earlier : State.of(defaults, earlier.given, earlier.lasting);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Nearly every transaction leaves the very same object in place.
+    public void endTransaction(boolean commit) {
+        if (state != committed) {
+            committed = commit ? State.of(defaults, state.lasting, state.lasting) : committed;
+            restore(committed);
+            committed = state;
+        }
+    }
+
+    /** Passes on the reported settings whose values the client has not been told. */
+    public void reportChanges(BiConsumer<String, String> client) {
+        if (!unreported) {
+            return;
+        }
+        unreported = false;
+        definitions.forEach((key, definition) -> {
+            String value = definition.reported() ? toReport(key, definition) : null;
+            if (value != null && !value.equals(reported.put(key, value))) {
+                client.accept(definition.name(), value);
+            }
+        });
+    }
+
+    /** Pools set what their first connection reported on all later ones. Drivers hang up on a value that they cannot read. */
+    private String toReport(String key, SettingDefinition definition) {
+        Convention convention = provisional ? Convention.of(key).orElse(null) : null;
+        if (convention == Convention.DATE_STYLE && !state.given.containsKey(key)) {
+            return requireNonNull(PLACEHOLDERS.get(key));
+        }
+        if ((convention == Convention.TIME_ZONE || convention == Convention.INTERVAL_STYLE)
+                && isStandIn(convention, state)) {
+            return requireNonNull(PLACEHOLDERS.get(key));
+        }
+        return get(key).equals(Convention.UNKNOWN) ? definition.defaultValue() : get(key);
+    }
+
+    private String checked(String name, String value, DateStyle earlier) {
+        if (value.length() > MAX_VALUE_LENGTH) {
+            throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the value for \"" + name + "\" is too long");
+        }
+        SettingDefinition definition = definitions.get(key(name));
+        if (definition == null) {
+            // Applications may keep values of their own under dotted names, but a typo in ours must not pass.
+            if (name.contains(".") && !key(name).startsWith("tidewater.")) {
+                return value;
+            }
+            throw unknown(name);
+        }
+        try {
+            return definition
+                    .check()
+                    .apply(key(name).equals("datestyle") ? earlier.with(value).toString() : value);
+        } catch (IllegalArgumentException e) {
+            var error = new PgException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid value for parameter \"" + definition.name() + "\": \"" + value + "\"");
+            throw e instanceof NumberFormatException || e.getMessage() == null ? error : error.withHint(e.getMessage());
+        }
+    }
+
+    private static PgException unknown(String name) {
+        return new PgException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+
+    private static String key(String name) {
+        return Ascii.toLowerCase(name);
+    }
+}

@@ -1,0 +1,27 @@
+package io.tidewater.pgsql.settings;
+
+import java.util.Locale;
+
+/** The characteristics of one transaction. */
+public record TransactionMode(Isolation isolation, boolean readOnly) {
+    public enum Isolation {
+        READ_UNCOMMITTED,
+        READ_COMMITTED,
+        REPEATABLE_READ,
+        SERIALIZABLE;
+
+        /** Whether all statements of a transaction see one snapshot. */
+        public boolean keepsSnapshot() {
+            return this == REPEATABLE_READ || this == SERIALIZABLE;
+        }
+
+        /** As SHOW prints it. */
+        public String sqlName() {
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
+
+        static Isolation parse(String text) {
+            return valueOf(text.toUpperCase(Locale.ROOT).replace(' ', '_'));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** PostgreSQL's types, and the fields and values of a row. */
+package io.tidewater.pgsql.type;

@@ -1,2 +1,0 @@
-/** COPY's text and CSV formats. */
-package io.tidewater.pgwire.copy;

@@ -1,2 +1,0 @@
-/** The server side of the PostgreSQL wire protocol. */
-package io.tidewater.pgwire;

@@ -1,2 +1,0 @@
-/** The settings and statements that concern a session rather than its data. */
-package io.tidewater.pgwire.session;

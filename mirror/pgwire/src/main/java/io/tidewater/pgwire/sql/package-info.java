@@ -1,2 +1,0 @@
-/** PostgreSQL's lexical rules, for the parsers of the source and the query nodes. */
-package io.tidewater.pgwire.sql;

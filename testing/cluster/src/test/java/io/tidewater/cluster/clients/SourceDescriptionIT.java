@@ -1,0 +1,207 @@
+package io.tidewater.cluster.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.Probe;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What queries learn of a PostgreSQL 18 in the locale en_US: its names, types and collations, and only as far as they are granted. */
+class SourceDescriptionIT {
+    private static final String SCHEMA = """
+            CREATE SCHEMA sales;
+            CREATE TYPE stage AS ENUM ('old', 'new');
+            CREATE TYPE sales.stage AS ENUM ('new', 'old');
+            CREATE TYPE finding AS ENUM ('flu', 'gout');
+            CREATE DOMAIN quantity AS int;
+            CREATE DOMAIN sales.code AS varchar(4) NOT NULL;
+            CREATE TABLE parcels (id int PRIMARY KEY, gone int, code sales.code, note text, pieces quantity);
+            ALTER TABLE parcels DROP gone;
+            CREATE DOMAIN moment AS timestamp(2) NOT NULL; CREATE DOMAIN due AS moment; CREATE DOMAIN rate AS numeric(4, 1);
+            CREATE DOMAIN rates AS rate[]; CREATE DOMAIN scale AS rates; CREATE DOMAIN initial AS char(1);
+            CREATE TABLE nested (id int PRIMARY KEY, due due, scale scale, initials initial[]);
+            CREATE VIEW coded AS SELECT code, id FROM parcels;
+            CREATE TABLE leads (id int PRIMARY KEY, stage stage, pieces quantity, note text);
+            CREATE TABLE sales.leads (id int PRIMARY KEY, stage sales.stage, stages sales.stage[], about regclass);
+            CREATE TABLE sizes (id int PRIMARY KEY, a timestamp(0), b timestamptz(3), c time(2), d timetz(1), e interval(3), f interval day to second(1),
+              g interval year, h bit(8), i varbit(5), j varchar(9)[], k numeric(50, 2), l numeric(6, 1)[], m text COLLATE "C", n text COLLATE "en-x-icu");
+            CREATE TABLE patients (id int PRIMARY KEY, diagnosis finding, stage stage);
+            CREATE VIEW admitted AS SELECT id, stage FROM patients WHERE diagnosis <> 'flu';
+            CREATE VIEW diagnosed AS SELECT id, diagnosis FROM patients;
+            CREATE VIEW invoked WITH (security_invoker) AS SELECT id FROM patients;
+            INSERT INTO leads VALUES (1, 'old', 1, 'x'), (2, 'new', 2, 'z');
+            INSERT INTO sales.leads VALUES (1, 'new', '{old}', 'sales.leads'), (2, 'old', NULL, 'leads'), (3, 'old', NULL, 'sizes')""";
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static String ana;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws SQLException {
+        postgres = TestPostgres.start(18);
+        Corpus.createDatabase(postgres, "shop", "en_US.UTF-8");
+        try (Connection source = postgres.connect("shop")) {
+            Corpus.execute(source, SCHEMA);
+        }
+        cluster = TestCluster.ofPostgres(dir, postgres.url("shop"));
+        cluster.awaitPostgres();
+        ana = cluster.run("user add", "ana", "admitted", "invoked")
+                .succeeded()
+                .out()
+                .lines()
+                .findFirst()
+                .orElseThrow()
+                .replaceAll(".*'(.*)'", "$1");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+        postgres.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET search_path = sales, public; SELECT 'sales.leads'::regclass, 'public.leads'::regclass, pg_typeof(stage), pg_typeof(stages), about FROM leads ORDER BY id",
+                "SET search_path = sales, public; SELECT to_regtype('stage'), to_regtype('public.stage'), 'stage[]'::regtype, to_regtype('finding'), enum_range(NULL::stage) FROM leads, public.leads p",
+                "SET search_path = sales; SELECT to_regtype('finding'), 'public.finding'::regtype, about FROM leads ORDER BY id",
+                "SELECT to_regtype('stage'), pg_typeof(stage), about FROM sales.leads ORDER BY id",
+                "SET search_path = sales, public; SELECT nspname, pg_type_is_visible(t.oid) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typname = 'stage' ORDER BY 1",
+                "SELECT greatest(NULL, note, 'Y'), least(NULL, note, 'Y'), note::name < 'Y', greatest(note::name, 'Y') FROM leads ORDER BY id",
+                "SELECT format_type(atttypid, atttypmod), collname FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation WHERE attrelid = 'sizes'::regclass AND attnum > 0 ORDER BY attnum",
+                "SELECT datetime_precision, character_maximum_length, numeric_precision, collation_name FROM information_schema.columns WHERE table_name = 'sizes' ORDER BY ordinal_position",
+                "SELECT datcollate, datctype, datlocprovider FROM pg_database WHERE datname = current_database()",
+                "SELECT pg_typeof(id) FROM leads",
+                "SELECT power(b, e) FROM unnest('{10, 7.2, -0.003, 123456789.123456789123, 0.9999, 10000, 0}'::numeric[]) b, unnest('{-20, 5, 0, 1.000, 31}'::numeric[]) e WHERE b <> 0 OR e > 0 ORDER BY b, e"
+            })
+    void theAnswerIsThatOfTheSource(String query) {
+        assertThat(psql(live(), query).succeeded().out())
+                .isEqualTo(psql(postgres.url("shop"), query).succeeded().out());
+    }
+
+    @Test
+    void theInformationSchemaFollowsAColumnsDomain() {
+        String query = """
+                SELECT table_name, column_name, domain_schema, domain_name, is_nullable, data_type, character_maximum_length
+                FROM information_schema.columns WHERE table_name IN ('parcels', 'coded') ORDER BY table_name, ordinal_position""";
+        for (String change :
+                List.of("SELECT", "ALTER DOMAIN sales.code DROP NOT NULL; ALTER DOMAIN sales.code RENAME TO mark")) {
+            psql(postgres.url("shop"), change).succeeded();
+            String expected = psql(postgres.url("shop"), query).succeeded().out();
+
+            Eventually.until(
+                    "the columns are " + expected,
+                    () -> psql(live(), query).out().equals(expected));
+        }
+    }
+
+    @Test
+    void theCatalogsListDomainsUnderDomainsAndInArrays() {
+        String query = """
+                SELECT typname, typtype, typcategory, format_type(typbasetype, typtypmod), typnotnull, typndims, typlen FROM pg_type
+                WHERE typname IN ('moment', 'due', 'rate', 'rates', 'scale', 'initial') ORDER BY 1;
+                SELECT column_name, data_type, udt_name, domain_name, is_nullable, datetime_precision
+                FROM information_schema.columns WHERE table_name = 'nested' ORDER BY ordinal_position""";
+        String expected = psql(postgres.url("shop"), query).succeeded().out();
+
+        Eventually.until(
+                "the domains are " + expected, () -> psql(live(), query).out().equals(expected));
+    }
+
+    @Test
+    void everyCatalogOfTheSourceIsAnsweredOrRefused() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection live = cluster.mirror("live")) {
+            List<String> catalogs = TestCluster.rows(source, """
+                    SELECT oid::regclass FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v') AND relname !~ '^_'""");
+
+            assertThat(catalogs)
+                    .hasSizeGreaterThan(200)
+                    .allMatch(name -> !(Answer.of(live, Probe.of("SELECT FROM " + name + " LIMIT 0"))
+                                    instanceof Answer.Failure failure)
+                            || failure.sqlState().equals("0A000"));
+        }
+        assertThat(psql(live(), "TABLE pg_missing").err()).contains("42P01");
+        assertThat(psql(live(), "TABLE public.pg_timezone_names").err()).contains("42P01");
+    }
+
+    @Test
+    void theCatalogsNameAColumnsDomain() {
+        String query = """
+                SELECT attname, format_type(atttypid, atttypmod), typtype, typcategory, format_type(typbasetype, typtypmod), typnotnull,
+                  pg_type_is_visible(t.oid), t.oid = to_regtype('quantity')
+                FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+                WHERE attrelid IN ('leads'::regclass, 'parcels'::regclass, 'coded'::regclass) AND attnum > 0 ORDER BY 1, 2""";
+        String expected = psql(postgres.url("shop"), query).succeeded().out();
+
+        Eventually.until(
+                "the columns are " + expected, () -> psql(live(), query).out().equals(expected));
+        assertThat(psql(ana, "SELECT count(*) FROM pg_type WHERE typtype = 'd'")
+                        .succeeded()
+                        .out())
+                .isEqualTo("0\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT pg_typeof(pieces) FROM leads",
+                "SELECT pg_typeof(p) FROM (SELECT pieces AS p FROM leads) s",
+                "SELECT pg_typeof(l) FROM leads l"
+            })
+    void aTypeWithoutANameHereIsNotCalledAnother(String query) {
+        assertThat(psql(live(), query).err()).contains("0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PREPARE p AS TABLE patients",
+                "PREPARE p AS TABLE diagnosed",
+                "PREPARE p AS TABLE invoked",
+                "PREPARE p AS TABLE \"patients$changes\"",
+                "WITH unused AS (TABLE patients) SELECT enum_range(NULL::finding)",
+                "SELECT missing FROM patients",
+                "SELECT diagnosis + 1 FROM diagnosed",
+                "SELECT FROM patients WHERE diagnosis = 'cold'",
+                "SELECT missing FROM invoked",
+                "BEGIN; LOCK patients IN ACCESS SHARE MODE"
+            })
+    void nothingIsToldOfARelationWithoutAGrant(String statement) {
+        assertThat(psql(ana, statement).err()).contains("42501");
+    }
+
+    @Test
+    void aViewOpensOnlyTheTypesOfItsOwnColumns() {
+        assertThat(psql(ana, "SELECT count(*), enum_range(NULL::stage) FROM admitted")
+                        .succeeded()
+                        .out())
+                .isEqualTo("0|{old,new}\n");
+        assertThat(psql(ana, "SELECT count(*), enum_range(NULL::finding) FROM admitted")
+                        .err())
+                .contains("0A000");
+    }
+
+    private static String live() {
+        return cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
+    }
+
+    private static TestCluster.Output psql(String url, String command) {
+        return TestCluster.execute(new ProcessBuilder("psql", "-XAtq", "-v", "VERBOSITY=verbose", "-c", command, url));
+    }
+}

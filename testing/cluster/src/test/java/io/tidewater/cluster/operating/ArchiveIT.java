@@ -1,0 +1,23 @@
+package io.tidewater.cluster.operating;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveIT {
+    @Test
+    void theArchiveRunsTheDemoOutsideTheCheckout(@TempDir Path dir) {
+        var shell = new ProcessBuilder(
+                "bash",
+                "-c",
+                "tar xzf \"$0\"/cli/target/tidewater-*.tar.gz && tidewater-*/tidewater demo --duration 5s",
+                TestCluster.ROOT.toString());
+        assertThat(TestCluster.execute(shell.directory(dir.toFile()))
+                        .succeeded()
+                        .out())
+                .contains("/tidewater' env --dir", "Status page: http://", "The mirror equals the source");
+    }
+}

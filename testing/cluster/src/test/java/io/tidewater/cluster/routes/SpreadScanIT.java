@@ -1,0 +1,113 @@
+package io.tidewater.cluster.routes;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static io.tidewater.testkit.Eventually.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Processes;
+import io.tidewater.cluster.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Totals that all query nodes work out equal the engine's, whatever happens to the peers. */
+class SpreadScanIT {
+    private static final int ROWS = 200_000;
+    private static final List<String> TOTALS = List.of(
+            "count(*)",
+            "count(*), sum(amount)",
+            "count(small), sum(small), avg(small), min(small)",
+            "sum(big), avg(big), min(big), max(big)",
+            "avg(amount), max(amount) - min(amount), sum(amount) / 7",
+            "min(day), max(day), min(stamp), max(stamp), bool_and(flag), bool_or(flag)");
+
+    @Test
+    void totalsAreRightWithPeersThatWorkStallOrDie(@TempDir Path dir) throws SQLException, IOException {
+        String[] options = Stream.of(
+                        "--store-nodes=1 --source-nodes=1 --apply-nodes=1 --query-nodes=2 --store-latency=none",
+                        "--set=query.memory_cache=512KB --set=query.maintained_memory=0")
+                .flatMap(line -> Stream.of(line.split(" ", -1)))
+                .toArray(String[]::new);
+        var random = new Random(1);
+        try (TestCluster cluster = TestCluster.up(dir, options);
+                Connection source = cluster.source()) {
+            load(source, random);
+            compare(cluster, source, random, 6);
+            until("the node's process for shares is up", () -> gauge(cluster, "query-1", Gauges.SHARE_CPU_SECONDS) > 0);
+            compare(cluster, source, random, 12);
+            assertThat(gauge(cluster, "query-1", "share_fetched_bytes_total")).isPositive();
+            ProcessHandle.of((long) gauge(cluster, "query-1", "process_id"))
+                    .orElseThrow()
+                    .children()
+                    .forEach(ProcessHandle::destroyForcibly);
+            compare(cluster, source, random, 2);
+            assertThat(gauge(cluster, "query-1", "spread_scans_total")).isGreaterThanOrEqualTo(9);
+            assertThat(gauge(cluster, "query-2", "scan_shares_total")).isPositive();
+
+            ProcessHandle worker = ProcessHandle.of((long) gauge(cluster, "query-2", Gauges.WORKER_PID))
+                    .orElseThrow();
+            cluster.local().freeze("query-2", true);
+            compare(cluster, source, random, 4);
+            cluster.local().kill("query-2");
+            until("its worker has gone with it", () -> Processes.bytes(worker, "VmRSS") == 0);
+            compare(cluster, source, random, 4);
+        }
+    }
+
+    private static void load(Connection source, Random random) throws SQLException, IOException {
+        update(source, """
+                CREATE TABLE lines (id integer PRIMARY KEY, amount numeric(12,2), small smallint, big bigint,
+                  day date, stamp timestamptz, flag boolean)""");
+        var text = new StringBuilder();
+        for (int id = 0; id < ROWS; id++) {
+            String day = random.nextInt(9999) == 0 ? "infinity" : random.nextInt(1900, 2100) + "-01-01";
+            text.append(id + "," + random.nextInt(-9999, 99999) + ".25," + (id % 3 == 0 ? "" : random.nextInt(999))
+                    + "," + random.nextLong() + "," + day + "," + day + "," + (id % 1000 > 0) + "\n");
+        }
+        source.unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY lines FROM STDIN (FORMAT csv)", new StringReader(text.toString()));
+    }
+
+    private static void compare(TestCluster cluster, Connection source, Random random, int queries)
+            throws SQLException {
+        for (int i = 0; i < queries; i++) {
+            update(source, "UPDATE lines SET amount = NULL, small = 7 WHERE id = " + random.nextInt(ROWS));
+            update(source, "DELETE FROM lines WHERE id = " + random.nextInt(ROWS));
+            String filter = switch (random.nextInt(5)) {
+                case 0 -> "true";
+                case 1 -> "small IS NULL";
+                case 2 -> "amount > 500.3 AND amount < 500.4";
+                case 3 -> "big > " + random.nextLong();
+                default -> "amount BETWEEN %d.255 AND 70000".formatted(random.nextInt(50000));
+            };
+            String totals = TOTALS.get(i % TOTALS.size());
+            try (Connection live = cluster.mirrorAfter("live", source)) {
+                // Only the engine can test the second condition.
+                assertThat(rows(live, "SELECT %s FROM lines WHERE %s".formatted(totals, filter)))
+                        .as("%s where %s", totals, filter)
+                        .isEqualTo(
+                                rows(live, "SELECT %s FROM lines WHERE %s AND id %% 2 < 2".formatted(totals, filter)));
+            }
+        }
+    }
+
+    private static double gauge(TestCluster cluster, String node, String name) {
+        return cluster.reports().stream()
+                .filter(status -> status.name().equals(node))
+                .mapToDouble(status ->
+                        Objects.requireNonNull(status.gauges().get(name)).doubleValue())
+                .sum();
+    }
+}

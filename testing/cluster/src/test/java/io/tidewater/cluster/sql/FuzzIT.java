@@ -1,0 +1,78 @@
+package io.tidewater.cluster.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cluster.MirroredPostgres;
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.Probe;
+import io.tidewater.testkit.corpus.Verdicts;
+import io.tidewater.testkit.fuzz.Campaign;
+import io.tidewater.testkit.fuzz.Report;
+import io.tidewater.testkit.fuzz.Samples;
+import io.tidewater.testkit.fuzz.Verdict.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Generated queries get PostgreSQL's answers from a running cluster. {@code scripts/fuzz} runs other seeds. */
+class FuzzIT {
+    private static final String LOCALE = System.getProperty("fuzz.locale", "C");
+    private static final Campaign CAMPAIGN = new Campaign(
+            System.getProperty("fuzz.kind", "query"),
+            Long.getLong("fuzz.seed", 0),
+            Long.getLong("fuzz.queries", 10_000),
+            Integer.getInteger("fuzz.threads", 4));
+
+    @Test
+    void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
+        MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
+            knownCasesAgree(both);
+            Report report = CAMPAIGN.run(() -> inText(both.source()), () -> inText(both.live()), FuzzIT::askVersion18);
+            report.save(Path.of("target", "differential", "fuzz.txt"));
+
+            assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
+            // Single seeds are run to reproduce a finding, and may well be refused.
+            assertThat(report.count(Outcome.EQUAL)).as("%s", report).isGreaterThanOrEqualTo((int)
+                    (CAMPAIGN.queries() / 100 * 70));
+        });
+    }
+
+    /** About one query in a million needs it, so each gets a server of its own. */
+    private static Answer askVersion18(Probe probe) {
+        try (var postgres = TestPostgres.start(18, "jit = off")) {
+            Corpus.createDatabase(postgres, "shop", LOCALE);
+            try (Connection source = inText(postgres.connect("shop"))) {
+                Samples.create(source);
+                Samples.change(source);
+                return Answer.of(source, probe);
+            }
+        } catch (IOException | SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static void knownCasesAgree(MirroredPostgres both) throws SQLException {
+        try (Connection source = both.source();
+                Connection live = both.live()) {
+            List<Probe> cases = Corpus.queries("rewrites");
+            Verdicts verdicts =
+                    Verdicts.of(cases, probe -> Answer.of(source, probe), probe -> Answer.of(live, probe), 0);
+
+            assertThat(verdicts.wrong()).isEmpty();
+            assertThat(verdicts.same()).as("%s", verdicts.refused()).isEqualTo(cases.size());
+        }
+    }
+
+    /** The driver would ask for binary values once it has seen a statement five times. */
+    private static Connection inText(Connection connection) throws SQLException {
+        connection.unwrap(PGConnection.class).setPrepareThreshold(0);
+        return connection;
+    }
+}
