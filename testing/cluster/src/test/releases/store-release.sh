@@ -4,7 +4,7 @@
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
 dir=$(mktemp -d)
-tidewater() { "$here/../../../../tidewater" "$@" --dir "$dir"; }
+tidewater() { "$here/../../../../../tidewater" "$@" --dir "$dir"; }
 trap 'tidewater down; rm -rf "$dir"' EXIT
 
 tidewater up --store-nodes 1 --source-nodes 1 --apply-nodes 1 --query-nodes 1 --store-latency none --set apply.interval=1s

@@ -17,7 +17,7 @@ import java.util.Optional;
  */
 final class JobBoard {
     /** Names the stored format, since a committer cannot read the files that a standby of a later one would write. */
-    private static final String JOB = "job3";
+    private static final String JOB = "job4";
 
     private static final String CLAIM = "claim";
     private static final String DONE = "done";
