@@ -23,6 +23,9 @@
     <module>mirror/dialect</module>
     <module>mirror/capture</module>
     <module>mirror/apply</module>
+    <module>mirror/follow</module>
+    <module>mirror/engine</module>
+    <module>mirror/maintained</module>
     <module>mirror/query</module>
     <module>mirror/iceberg</module>
     <module>mirror/postgres</module>
@@ -112,6 +115,21 @@
       <dependency>
         <groupId>io.tidewater</groupId>
         <artifactId>tidewater-apply</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-follow</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidewater</groupId>
+        <artifactId>tidewater-maintained</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -8,27 +8,26 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidewater-query</artifactId>
-  <description>Query nodes: following the logs, and the SQL server.</description>
+  <description>The SQL server of a query node: sessions, and the route that each query takes.</description>
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-pgwire</artifactId>
+      <artifactId>tidewater-follow</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-scan</artifactId>
+      <artifactId>tidewater-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-dialect</artifactId>
+      <artifactId>tidewater-maintained</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-follow</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>

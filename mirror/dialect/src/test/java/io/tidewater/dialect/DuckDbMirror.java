@@ -1,7 +1,7 @@
 package io.tidewater.dialect;
 
 import com.google.common.primitives.Longs;
-import io.tidewater.dialect.render.Carriers;
+import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Timestamps;

@@ -2,13 +2,13 @@ package io.tidewater.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.follow.Database;
+import io.tidewater.follow.MirrorFollower;
+import io.tidewater.follow.agree.Member;
+import io.tidewater.follow.agree.Membership;
+import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
-import io.tidewater.query.agree.Member;
-import io.tidewater.query.agree.Membership;
-import io.tidewater.query.agree.MembershipLog;
-import io.tidewater.query.follow.Database;
-import io.tidewater.query.follow.MirrorFollower;
 import io.tidewater.simulation.check.Analysts;
 import io.tidewater.simulation.world.Host;
 import io.tidewater.simulation.world.Network;

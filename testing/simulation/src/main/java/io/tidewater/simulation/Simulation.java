@@ -1,14 +1,14 @@
 package io.tidewater.simulation;
 
 import io.tidewater.apply.ApplyControl;
+import io.tidewater.follow.Database;
+import io.tidewater.follow.FollowerOptions;
+import io.tidewater.follow.Mirror;
+import io.tidewater.follow.MirrorFollower;
+import io.tidewater.follow.agree.Membership;
+import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
-import io.tidewater.query.agree.Membership;
-import io.tidewater.query.agree.MembershipLog;
-import io.tidewater.query.follow.Database;
-import io.tidewater.query.follow.FollowerOptions;
-import io.tidewater.query.follow.Mirror;
-import io.tidewater.query.follow.MirrorFollower;
 import io.tidewater.simulation.check.Analysts;
 import io.tidewater.simulation.check.Ledger;
 import io.tidewater.simulation.check.Promise;

@@ -40,7 +40,7 @@ final class ExpressionAnalyzer {
     final Analysis analysis;
     final Functions functions;
     final Scope scope;
-    final Folder folder;
+    final ConstantFolder folder;
 
     /** The arguments of the aggregates so far that are volatile. */
     final Multiset<List<Expr>> volatileArguments = HashMultiset.create();
@@ -59,7 +59,7 @@ final class ExpressionAnalyzer {
         this.analysis = analysis;
         this.functions = analysis.functions;
         this.scope = scope;
-        this.folder = new Folder(analysis, scope);
+        this.folder = new ConstantFolder(analysis, scope);
         this.groupKeys = groupKeys;
     }
 
@@ -100,7 +100,7 @@ final class ExpressionAnalyzer {
             boolean arithmetic =
                     e.state() == SqlState.DIVISION_BY_ZERO || e.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE;
             boolean ofMoney = value.contains(part -> part.type().identity() == PrintedType.MONEY);
-            if (!ofMoney && (arithmetic || !Folder.mayDependOnSettings(value.parts()))) {
+            if (!ofMoney && (arithmetic || !ConstantFolder.mayDependOnSettings(value.parts()))) {
                 throw e;
             }
             return value;

@@ -19,7 +19,7 @@ final class SetArguments {
     private SetArguments() {}
 
     /** The result of the function or operator of this name, so that it makes as many rows as in PostgreSQL. */
-    static Expr apply(Functions functions, Folder folder, String name, List<Node> written, Expr result) {
+    static Expr apply(Functions functions, ConstantFolder folder, String name, List<Node> written, Expr result) {
         List<Expr> arguments =
                 written.stream().map(folder::meaning).filter(Objects::nonNull).toList();
         Set<Expr> given = sets(arguments);
@@ -29,7 +29,7 @@ final class SetArguments {
         Expr whole = arguments.stream()
                 .filter(argument -> !sets(List.of(result)).containsAll(sets(List.of(argument))))
                 .reduce(result, (kept, ignored) -> Core.after(ignored, kept));
-        if (!Folder.isStrict(name, written.size(), result.type())) {
+        if (!ConstantFolder.isStrict(name, written.size(), result.type())) {
             return whole;
         } else if (written.stream().map(folder::of).anyMatch(Folding::isNull)) {
             return Expr.nothing(result.type());

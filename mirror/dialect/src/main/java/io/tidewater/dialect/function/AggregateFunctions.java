@@ -1,10 +1,10 @@
 package io.tidewater.dialect.function;
 
+import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.NumericSums;

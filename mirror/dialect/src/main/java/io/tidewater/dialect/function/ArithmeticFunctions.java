@@ -2,8 +2,8 @@ package io.tidewater.dialect.function;
 
 import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
+import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Operation.Trait;
-import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.value.Numerics;
 import io.tidewater.dialect.value.Transcendentals;
 import io.tidewater.pgsql.PgException;

@@ -1,12 +1,12 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.base.Work;
+import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlType.Start;
 import io.tidewater.dialect.value.Footprint;

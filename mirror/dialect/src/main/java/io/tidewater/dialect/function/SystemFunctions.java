@@ -1,11 +1,11 @@
 package io.tidewater.dialect.function;
 
 import io.tidewater.dialect.CatalogIds;
+import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
-import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.dialect.value.Numerics;

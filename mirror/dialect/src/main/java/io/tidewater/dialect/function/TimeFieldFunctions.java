@@ -1,9 +1,9 @@
 package io.tidewater.dialect.function;
 
 import com.google.common.base.Ascii;
+import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;

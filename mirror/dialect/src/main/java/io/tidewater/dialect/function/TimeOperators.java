@@ -2,9 +2,9 @@ package io.tidewater.dialect.function;
 
 import static io.tidewater.dialect.value.Timestamps.DAY;
 
+import io.tidewater.dialect.duckdb.EngineErrors;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.render.EngineErrors;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;

@@ -1,12 +1,12 @@
 package io.tidewater.dialect.shape;
 
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.duckdb.Carriers;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
-import io.tidewater.dialect.render.Carriers;
 import io.tidewater.dialect.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;

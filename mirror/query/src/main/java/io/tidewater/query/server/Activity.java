@@ -1,10 +1,10 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.engine.RunningQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;
-import io.tidewater.query.engine.RunningQuery;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.warm.Workload;
 import java.net.InetSocketAddress;

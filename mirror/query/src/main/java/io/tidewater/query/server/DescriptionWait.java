@@ -2,8 +2,8 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeReport;
-import io.tidewater.query.follow.Database;
-import io.tidewater.query.follow.Mirror;
+import io.tidewater.follow.Database;
+import io.tidewater.follow.Mirror;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tidewater.query.server;
 
+import io.tidewater.engine.AnswerRows;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
-import io.tidewater.query.engine.AnswerRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.Settings;
 import io.tidewater.dialect.Translator;
+import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.TimeZones;
@@ -14,7 +15,6 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
-import io.tidewater.query.follow.Database;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.Threads;
-import io.tidewater.query.duckdb.CLibrary;
-import io.tidewater.query.engine.QueryEngine;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.duckdb.CLibrary;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 

@@ -2,8 +2,8 @@ package io.tidewater.query.server;
 
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
-import io.tidewater.query.engine.QueryEngine;
-import io.tidewater.query.follow.Mirror;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.follow.Mirror;
 import io.tidewater.query.warm.Workload;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package io.tidewater.query.server;
 
-import io.tidewater.query.engine.Answer;
+import io.tidewater.engine.Answer;
 import java.util.function.Supplier;
 
 /** A way to answer some queries without the engine. It gives an answer that PostgreSQL could give at that position. */

@@ -1,7 +1,7 @@
 package io.tidewater.query.server;
 
 import io.tidewater.base.Environment;
-import io.tidewater.query.follow.Mirror;
+import io.tidewater.follow.Mirror;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,10 +1,10 @@
 package io.tidewater.simulation.check;
 
 import com.google.common.collect.Lists;
-import io.tidewater.query.follow.Database;
-import io.tidewater.query.follow.Mirror;
-import io.tidewater.query.follow.Read;
-import io.tidewater.query.follow.ReadOptions;
+import io.tidewater.follow.Database;
+import io.tidewater.follow.Mirror;
+import io.tidewater.follow.Read;
+import io.tidewater.follow.ReadOptions;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;

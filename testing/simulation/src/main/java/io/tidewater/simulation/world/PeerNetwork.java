@@ -1,7 +1,7 @@
 package io.tidewater.simulation.world;
 
-import io.tidewater.query.agree.Note;
-import io.tidewater.query.agree.Peers;
+import io.tidewater.follow.agree.Note;
+import io.tidewater.follow.agree.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tidewater</groupId>
+    <artifactId>tidewater</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tidewater-engine</artifactId>
+  <description>Runs translated queries: in the node, in a child process or on all query nodes.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-pgwire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-scan</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-dialect</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,126 @@
+package io.tidewater.engine;
+
+import io.tidewater.base.Threads;
+import io.tidewater.engine.RunningQuery.Stage;
+import io.tidewater.engine.RunningQuery.Trial;
+import io.tidewater.engine.duckdb.DuckException;
+import io.tidewater.scan.ReadException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how many queries work at each stage, and watches them from threads of its own. */
+final class Admission implements AutoCloseable {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int WATCH_MILLIS = 10;
+    private static final int MEMORY_WATCH_MILLIS = 50;
+
+    /** Each holds a connection of the quick lane, and its memory. */
+    private static final int MAX_FETCHING = 48;
+
+    private final EngineLimits limits;
+    private final Gate lookupGate;
+    private final Gate quickGate;
+    private final Gate waitingRoom = new Gate(MAX_FETCHING);
+    private final Gate lookupWaitingRoom = new Gate(4 * MAX_FETCHING);
+    private final Gate heavyGate;
+    private final Gate longGate;
+    private final Gate streamGate;
+    private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
+
+    @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
+    Admission(EngineLimits limits, MemoryGuard memory) {
+        this.limits = limits;
+        // A place is held while its next thread wakes, which can take longer than the work.
+        lookupGate = new Gate(4 * limits.quickQueries());
+        quickGate = new Gate(limits.quickQueries());
+        heavyGate = new Gate(limits.heavyQueries());
+        longGate = new Gate(limits.heavyQueries());
+        streamGate = new Gate(2 * limits.heavyQueries());
+        watchdog.scheduleWithFixedDelay(
+                () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for a place, does the task under the watchdog, and turns its errors into PostgreSQL's. */
+    <T extends @Nullable Object> T turn(Stage stage, RunningQuery query, Supplier<T> task) {
+        query.enter(gate(stage), stage, stage == Stage.LOOKUP ? lookupWaitingRoom : waitingRoom);
+        working.add(query);
+        try {
+            return task.get();
+        } catch (DuckException e) {
+            query.check();
+            throw Failures.of(e);
+        } catch (ReadException e) {
+            throw Failures.of(e);
+        } finally {
+            working.remove(query);
+            query.leave();
+        }
+    }
+
+    /** A turn with the stage's limit on time. Returns null if the task did, or was stopped at that limit. */
+    @Nullable
+    Outcome trial(Stage stage, RunningQuery query, Supplier<@Nullable Outcome> task) {
+        try {
+            return turn(stage, query, () -> {
+                query.beginTrial(stage == Stage.QUICK ? quickTrial() : heavyTrial());
+                Outcome outcome = task.get();
+                if (query.endTrial() && outcome instanceof Outcome.Streaming interrupted) {
+                    interrupted.close();
+                    return null;
+                }
+                return outcome;
+            });
+        } catch (RunningQuery.TrialOver e) {
+            return null;
+        }
+    }
+
+    boolean isHeavyLaneIdle() {
+        return working.stream().noneMatch(query -> query.stage().isInHeavyLane());
+    }
+
+    int running() {
+        return working.size();
+    }
+
+    int queued() {
+        return lookupGate.queueLength() + quickGate.queueLength() + heavyGate.queueLength() + longGate.queueLength();
+    }
+
+    @Override
+    public void close() {
+        working.forEach(RunningQuery::enforce);
+        watchdog.shutdownNow();
+    }
+
+    private Gate gate(Stage stage) {
+        return switch (stage) {
+            case LOOKUP -> lookupGate;
+            case QUICK -> quickGate;
+            case HEAVY -> heavyGate;
+            case LONG -> longGate;
+            case STREAMING -> streamGate;
+            case READING, QUEUED, FETCHING -> throw new IllegalArgumentException("No work is done while " + stage);
+        };
+    }
+
+    /** In processor time, so that neither a cold cache nor a busy machine makes a query look heavy. */
+    private Trial quickTrial() {
+        long thread = Thread.currentThread().threadId();
+        long end = THREADS.getCurrentThreadCpuTime() + limits.quickTime().toNanos();
+        return new Trial(() -> THREADS.getThreadCpuTime(thread) > end, null);
+    }
+
+    private Trial heavyTrial() {
+        long end = System.nanoTime() + limits.heavyTime().toNanos();
+        return new Trial(() -> System.nanoTime() - end > 0, longGate);
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidewater.engine;
+
+import io.tidewater.dialect.Engine;
+import io.tidewater.engine.duckdb.DuckException;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.scan.ReadException;
+import java.util.Arrays;
+
+/** What the client is told when a query cannot be answered. */
+public final class Failures {
+    private Failures() {}
+
+    public static PgException of(ReadException e) {
+        SqlState state = Arrays.stream(SqlState.values())
+                .filter(candidate -> candidate.code().equals(e.reason().sqlState()))
+                .findFirst()
+                .orElse(SqlState.INTERNAL_ERROR);
+        return new PgException(state, String.valueOf(e.getMessage()), e);
+    }
+
+    static PgException of(DuckException e) {
+        return e.isOutOfMemory() ? outOfRoom() : Engine.error(e.getMessage());
+    }
+
+    static PgException outOfRoom() {
+        return new PgException(
+                        SqlState.OUT_OF_MEMORY, "the query needs more memory and disk than this node gives queries")
+                .withHint("Narrow it, or raise the settings query.memory and query.spill.");
+    }
+
+    static PgException outOfHeap() {
+        return new PgException(
+                        SqlState.OUT_OF_MEMORY,
+                        "the statement needs more memory than this node has left for statements")
+                .withHint(
+                        "Make its values smaller, try again when fewer such statements run, or raise the setting query.heap.");
+    }
+
+    static PgException resultEnded() {
+        return new PgException(
+                        SqlState.OUT_OF_MEMORY,
+                        "this result was ended, because other users needed the memory that it held")
+                .withHint("Read large results without long pauses, and close cursors that are no longer read.");
+    }
+
+    static PgException workerEnded() {
+        return new PgException(SqlState.OUT_OF_MEMORY, "the process that computed the query has ended")
+                .withDetail("It ran out of memory, failed or was killed. The query node's log may say which.");
+    }
+
+    static PgException tooManyOpenResults() {
+        return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
+                .withHint("Close cursors that are no longer read.");
+    }
+
+    static PgException tooLarge(String what, long limit) {
+        return new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "%s is larger than %d MB".formatted(what, limit >> 20));
+    }
+
+    static PgException nestedTooDeeply() {
+        return new PgException(SqlState.STATEMENT_TOO_COMPLEX, "a value is nested too deeply");
+    }
+
+    static PgException shuttingDown() {
+        return new PgException(SqlState.ADMIN_SHUTDOWN, "the query node is shutting down");
+    }
+}

@@ -1,0 +1,179 @@
+package io.tidewater.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Work;
+import io.tidewater.dialect.Engine;
+import io.tidewater.dialect.JavaFunction;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.engine.duckdb.DuckChunk;
+import io.tidewater.engine.duckdb.DuckType;
+import io.tidewater.engine.duckdb.DuckVector;
+import io.tidewater.engine.duckdb.ScalarFunction;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/** Runs one of the dialect's functions over a chunk. Rows with the arguments of an earlier row share its result. */
+final class JavaCalls {
+    private static final int SLOT_BITS = 12;
+
+    /** After this many rows, looking for equal ones goes on only if one in {@link #WORTHWHILE} has had one. */
+    private static final int TRIAL_ROWS = 512;
+
+    private static final int WORTHWHILE = 16;
+    private static final int LARGE_BYTES = 1 << 20;
+    private static final int LARGE_RESULT_BYTES = 8 << 20;
+
+    /** A call holds several copies of its arguments and result on the heap, so few with large ones run at once. */
+    private static final Semaphore LARGE_CALLS =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 16));
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    private final JavaFunction function;
+    private final DuckChunk arguments;
+    private final DuckVector result;
+    private final Object[] values;
+
+    /** The row that the values are of. Most calls have constant arguments, which are then read only once. */
+    private int lastRow = -1;
+
+    private JavaCalls(JavaFunction function, DuckChunk arguments, DuckVector result) {
+        this.function = function;
+        this.arguments = arguments;
+        this.result = result;
+        values = new Object[arguments.columnCount()];
+    }
+
+    static ScalarFunction of(JavaFunction function) {
+        return new ScalarFunction(
+                function.name(),
+                function.parameters().stream().map(JavaCalls::duckType).toList(),
+                duckType(function.result()),
+                (arguments, result) -> {
+                    try {
+                        new JavaCalls(function, arguments, result).run();
+                    } catch (StackOverflowError _) {
+                        throw Engine.carry(Failures.nestedTooDeeply());
+                    }
+                });
+    }
+
+    private static DuckType duckType(JavaFunction.Carrier carrier) {
+        return carrier == JavaFunction.Carrier.STRUCT
+                ? DuckType.struct(JavaFunction.STRUCT_FIELDS)
+                : DuckType.of(DuckType.Kind.valueOf(carrier.name()));
+    }
+
+    private void run() {
+        char[] rowsPlusOne = new char[arguments.rows() < WORTHWHILE ? 0 : 1 << SLOT_BITS];
+        int shared = 0;
+        for (int row = 0; row < arguments.rows(); row++) {
+            if (hasNull(row)) {
+                result.setNull(row);
+                continue;
+            }
+            if (rowsPlusOne.length > 0 && (row < TRIAL_ROWS || shared * WORTHWHILE >= row)) {
+                int slot = slot(row);
+                if (rowsPlusOne[slot] > 0 && sameArguments(row, rowsPlusOne[slot] - 1)) {
+                    result.copyRow(rowsPlusOne[slot] - 1, row);
+                    shared++;
+                    continue;
+                }
+                rowsPlusOne[slot] = (char) (row + 1);
+            }
+            callWithRoom(row);
+            Work.backTo(0);
+        }
+    }
+
+    private boolean hasNull(int row) {
+        for (int i = 0; i < values.length; i++) {
+            if (arguments.column(i).isNull(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int slot(int row) {
+        long hash = 0;
+        for (int i = 0; i < values.length; i++) {
+            hash = (Long.rotateLeft(hash, 23) + arguments.column(i).cellHash(row)) * 0x9E3779B97F4A7C15L;
+        }
+        return (int) (hash >>> (Long.SIZE - SLOT_BITS));
+    }
+
+    private boolean sameArguments(int row, int other) {
+        for (int i = 0; i < values.length; i++) {
+            if (!arguments.column(i).sameCell(row, other)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void callWithRoom(int row) {
+        long bytes = 0;
+        // Functions such as repeat, lpad and replace can yield the product of their arguments' sizes.
+        double product = 1;
+        for (int i = 0; i < values.length; i++) {
+            DuckVector column = arguments.column(i);
+            long size = column.type().isString() ? column.length(row) : column.getLong(row);
+            bytes += column.type().isString() ? size : 0;
+            product *= size > 1 && size <= Integer.MAX_VALUE ? (double) size : 1;
+        }
+        if (bytes > LaneRun.MAX_ROW_BYTES) {
+            throw Engine.carry(Failures.tooLarge("an argument of a function", LaneRun.MAX_ROW_BYTES));
+        }
+        if (bytes <= LARGE_BYTES && (bytes == 0 || !result.type().isString() || product <= LARGE_RESULT_BYTES)) {
+            call(row);
+            return;
+        }
+        while (!Uninterruptibles.tryAcquireUninterruptibly(LARGE_CALLS, CHECK_INTERVAL)) {
+            Work.check();
+        }
+        try {
+            Work.charge(Footprint.ofText(bytes));
+            call(row);
+        } finally {
+            LARGE_CALLS.release();
+        }
+    }
+
+    private void call(int row) {
+        for (int i = 0; i < values.length; i++) {
+            DuckVector column = arguments.column(i);
+            if (lastRow < 0 || !column.sameCell(row, lastRow)) {
+                values[i] = function.reader().apply(i, carried(column, row));
+            }
+        }
+        lastRow = row;
+        Object value = function.body().apply(values);
+        if (value == null) {
+            result.setNull(row);
+            return;
+        }
+        switch (function.result()) {
+            case BOOLEAN -> result.setLong(row, (Boolean) value ? 1 : 0);
+            case BIGINT, TIMESTAMP -> result.setLong(row, (Long) value);
+            case DOUBLE -> result.setDouble(row, (Double) value);
+            case VARCHAR -> {
+                byte[] text = ((String) value).getBytes(UTF_8);
+                StringCap.check(text.length);
+                result.setBytes(row, text);
+            }
+            case STRUCT -> result.setFields(row, (long[]) value);
+        }
+    }
+
+    private static Object carried(DuckVector column, int row) {
+        return switch (column.type().kind()) {
+            case BOOLEAN -> column.getLong(row) != 0;
+            case DOUBLE -> column.getDouble(row);
+            case VARCHAR -> new String(column.getBytes(row), UTF_8);
+            default -> column.getLong(row);
+        };
+    }
+}

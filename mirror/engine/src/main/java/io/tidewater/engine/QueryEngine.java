@@ -1,0 +1,203 @@
+package io.tidewater.engine;
+
+import com.google.common.base.Suppliers;
+import io.tidewater.base.HeapBudget;
+import io.tidewater.base.Metrics;
+import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.engine.RunningQuery.Stage;
+import io.tidewater.engine.WorkerProtocol.Order;
+import io.tidewater.engine.duckdb.StringMemory;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Scan;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes answers in lanes that have no threads or memory in common. The node has a quick one, for the queries that
+ * {@link StringCaps} admits. Its {@link Worker} has another for the rest, and the heavy one.
+ *
+ * <pre>
+ * QUICK  one thread; ends with the whole result on the heap
+ *   | too many rows to scan, too large a result, or out of time or memory: start again
+ * HEAVY  shared threads; spills to a bounded directory, and streams
+ *   | out of time: go on if there is a place, and otherwise wait for one and start again
+ * LONG   the same instance, with no limit on time
+ * </pre>
+ *
+ * Starting again is safe because a query changes nothing and none of its rows has left.
+ */
+public final class QueryEngine implements AutoCloseable {
+    /** DuckDB plans recursively. A thread's stack is only reserved until it is used. */
+    public static final long STACK_BYTES = 16 << 20;
+
+    /** Results of this size are never refused, so that dashboards do not fail because of other clients' open cursors. */
+    public static final int SMALL_RESULT_BYTES = 64 << 10;
+
+    private static final long QUICK_INPUT_ROWS = 4_000_000;
+
+    /** From this many rows on, the heavy lane's threads are worth having if they are free. */
+    private static final long PARALLEL_INPUT_ROWS = 1_000_000;
+
+    /** How often a query starts again after the {@link MemoryGuard} has halted it and found it innocent. */
+    private static final int MAX_RESTARTS = 8;
+
+    private final Lane quick;
+    private final StringCaps caps;
+    private final Workers workers;
+    private final Admission admission;
+    private final UnsentResults unsent;
+    private final ResultCache results;
+    private final LongAdder quickAnswers = new LongAdder();
+    private final LongAdder heavyRuns = new LongAdder();
+    private final LongAdder quickRunsInWorker = new LongAdder();
+
+    public QueryEngine(EngineLimits limits, Metrics metrics) {
+        StringMemory.limitTo(limits.stringBytes());
+        quick = Lane.quick(limits.quickBytes());
+        caps = new StringCaps(limits.stringBytes(), quick);
+        workers = new Workers(limits, quickAnswers::sum, metrics);
+        unsent = new UnsentResults(limits.unsentBytes());
+        admission = new Admission(limits, new MemoryGuard(limits.nodeBytes(), false));
+        results = new ResultCache(limits.resultCacheBytes());
+        metrics.watch("queries_running", admission::running);
+        metrics.watch("queries_queued", admission::queued);
+        metrics.watch("heavy_queries_total", heavyRuns::sum);
+        metrics.watch("engine_memory_bytes", () -> quick.usedBytes() + StringMemory.usedBytes() + workers.usedBytes());
+        metrics.watch("statement_memory_bytes", HeapBudget.OF_PROCESS::usedBytes);
+        metrics.watch("quick_queries_in_worker_total", quickRunsInWorker::sum);
+        metrics.watch("result_cache_hits_total", results::hits);
+    }
+
+    /** Does a statement's work on its session's thread, within the node's memory for statements. */
+    public static <T extends @Nullable Object> T work(Cancellation client, Supplier<T> task) {
+        try {
+            return Work.run(client::check, task);
+        } catch (HeapBudget.Exhausted e) {
+            throw Failures.outOfHeap();
+        }
+    }
+
+    /** Starts the worker ahead of the first query that needs it. */
+    public void startWorker() {
+        workers.current();
+    }
+
+    /** Works until the first rows are known. */
+    public Answer run(Job job, RunningQuery query) {
+        Supplier<List<Scan>> scans = Suppliers.memoize(job.scans()::get);
+        return open(results.get(job, query, () -> compute(job.call(), scans, query)), query);
+    }
+
+    /** Admits long work that computes the job's few rows without DuckDB. They are reused like any others. */
+    public Answer runInJava(Job job, RunningQuery query, List<Slot> slots, Supplier<List<@Nullable Object[]>> rows) {
+        return open(
+                results.get(job, query, () -> {
+                    heavyRuns.increment();
+                    query.noteSlow();
+                    return lastTurn(query, () -> JavaAnswer.held(slots, rows.get()));
+                }),
+                query);
+    }
+
+    /** Rows that a shortcut has computed, unless there is no room to keep them for the client. */
+    public Optional<Answer> hold(List<Slot> slots, List<@Nullable Object[]> rows, RunningQuery query) {
+        return Work.briefly(() -> Work.ifAffordable(() -> JavaAnswer.held(slots, rows)))
+                .flatMap(held -> unsent.tryReserve(query.user(), held.bytes()).map(held::open));
+    }
+
+    private Answer open(Outcome outcome, RunningQuery query) {
+        return switch (outcome) {
+            case HeldRows rows -> rows.open(unsent.reserve(query.user(), rows.bytes()));
+            case Outcome.Streaming run -> stream(run, query);
+        };
+    }
+
+    /** Reads a few rows by their keys, in places that no other query takes. */
+    public <T> T lookUp(RunningQuery query, Supplier<T> task) {
+        quickAnswers.increment();
+        return admission.turn(Stage.LOOKUP, query, task);
+    }
+
+    /** Plans a job's scans without running it. That can take as long as a scan, so it counts as heavy work. */
+    public void planScans(Job job, RunningQuery query) {
+        lastTurn(query, job.scans());
+    }
+
+    @Override
+    public void close() {
+        admission.close();
+        quick.close();
+        workers.close();
+    }
+
+    private Outcome compute(Job.Call call, Supplier<List<Scan>> scans, RunningQuery query) {
+        Outcome outcome = admission.trial(Stage.QUICK, query, () -> tryQuickly(call, scans.get(), query));
+        if (outcome != null) {
+            quickAnswers.increment();
+            return outcome;
+        }
+        heavyRuns.increment();
+        query.noteSlow();
+        Supplier<Outcome> inHeavyLane =
+                () -> Objects.requireNonNull(workers.run(Order.RUN_HEAVY, call, scans.get(), query));
+        for (int restarts = 0; ; restarts++) {
+            try {
+                outcome = admission.trial(Stage.HEAVY, query, inHeavyLane);
+                return outcome != null ? outcome : admission.turn(Stage.LONG, query, inHeavyLane);
+            } catch (RunningQuery.Halted e) {
+                if (restarts == MAX_RESTARTS) {
+                    throw Failures.outOfRoom();
+                }
+            }
+        }
+    }
+
+    private @Nullable Outcome tryQuickly(Job.Call call, List<Scan> scans, RunningQuery query) {
+        long rows = scans.stream().mapToLong(Scan::estimatedRows).sum();
+        // Few queries are in the heavy lane at once, which bounds what sweeps ask of the store and the heap.
+        if (rows > QUICK_INPUT_ROWS
+                || scans.stream().anyMatch(Scan::sweeps)
+                || (rows > PARALLEL_INPUT_ROWS && admission.isHeavyLaneIdle())) {
+            return null;
+        }
+        StringCap cap = caps.of(call);
+        if (cap.admits(call)) {
+            try {
+                return ScopedValue.where(StringCap.CURRENT, cap)
+                        .<@Nullable Outcome, RuntimeException>call(() -> LaneRun.whole(
+                                quick, call, scans.stream().map(ScanSource::new).toList(), query));
+            } catch (RuntimeException e) {
+                if (!cap.isExceeded()) {
+                    throw e;
+                }
+                query.check();
+                if (cap.hasMetHugeString()) {
+                    return null;
+                }
+            }
+        }
+        quickRunsInWorker.increment();
+        return workers.run(Order.RUN_QUICK, call, scans, query);
+    }
+
+    /** A large result holds a connection throughout, but a turn only while it computes. */
+    private Answer stream(Outcome.Streaming run, RunningQuery query) {
+        return new StreamedRows(run, () -> lastTurn(query, run::next), bytes -> unsent.reserve(query.user(), bytes));
+    }
+
+    /** A turn after which the query cannot start again. */
+    private <T extends @Nullable Object> T lastTurn(RunningQuery query, Supplier<T> task) {
+        try {
+            return admission.turn(Stage.STREAMING, query, task);
+        } catch (RunningQuery.Halted e) {
+            throw Failures.outOfRoom();
+        } catch (Link.Broken e) {
+            throw Failures.workerEnded();
+        }
+    }
+}

@@ -1,0 +1,266 @@
+package io.tidewater.engine;
+
+import io.tidewater.base.Environment;
+import io.tidewater.scan.Cancellation;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The handle by which other threads watch and stop one execution. {@link QueryEngine} explains its stages. */
+public final class RunningQuery implements Cancellation {
+    public enum Stage {
+        /** Waiting for its position or for an equal query, or sending rows that are already computed. */
+        READING,
+        QUEUED,
+        LOOKUP,
+        QUICK,
+        /** A lookup or a quick query that waits for the store. */
+        FETCHING,
+        HEAVY,
+        LONG,
+        /** Computing more of a large result. */
+        STREAMING;
+
+        boolean isInHeavyLane() {
+            return this == HEAVY || this == LONG || this == STREAMING;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** @param longGate a free place there lets the query go on when its time is up */
+    record Trial(BooleanSupplier isUp, @Nullable Gate longGate) {}
+
+    /** The query has used up its time at this stage. */
+    static final class TrialOver extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TrialOver() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** The {@link MemoryGuard} has stopped the query, to see what that frees. */
+    static final class Halted extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Halted() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** @param left completes when the query has left its turn, and so freed its memory */
+    private record Halt(CompletableFuture<Void> left, CompletableFuture<Boolean> guilty) {}
+
+    /** DuckDB may take this long to notice an interrupt. */
+    private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
+
+    private final String user;
+    private final Cancellation client;
+    private volatile Stage stage = Stage.READING;
+    private volatile boolean trialOver;
+    private volatile @Nullable Halt halt;
+    private volatile long enteredNanos;
+    private Runnable whenSlow = () -> {};
+    private @Nullable Gate place;
+    private @Nullable Gate waitingRoom;
+    private @Nullable Trial trial;
+    private @Nullable Runnable interrupt;
+
+    /** @param user whose share of the places it takes */
+    public RunningQuery(String user, Cancellation client) {
+        this.user = user;
+        this.client = client;
+    }
+
+    String user() {
+        return user;
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    @Override
+    public void check() {
+        client.check();
+        if (halt != null) {
+            throw new Halted();
+        }
+        if (trialOver) {
+            throw new TrialOver();
+        }
+    }
+
+    void checkClient() {
+        client.check();
+    }
+
+    boolean isWanted() {
+        try {
+            client.check();
+            return true;
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Does a task, and tells the listener on this thread when the query turns out not to be a quick one, and then now and
+     * again while it waits. The listener may throw, since no work is under way then.
+     */
+    public <T> T ifSlow(Runnable listener, Supplier<T> task) {
+        whenSlow = listener;
+        try {
+            return task.get();
+        } finally {
+            whenSlow = () -> {};
+        }
+    }
+
+    void noteSlow() {
+        whenSlow.run();
+    }
+
+    /**
+     * A quick query that waits for the store moves to the waiting room, if that has a place, and leaves its own to another.
+     * It comes back without queueing, since others may by then be waiting for what it loads.
+     */
+    @Override
+    public void waitFor(Runnable wait) {
+        Stage before = stage;
+        Gate left = stepAside(before);
+        try {
+            wait.run();
+        } finally {
+            if (left != null) {
+                stepBack(left, before);
+            }
+        }
+    }
+
+    private synchronized @Nullable Gate stepAside(Stage before) {
+        Gate left = place;
+        boolean brief = stage == before && (stage == Stage.QUICK || stage == Stage.LOOKUP);
+        if (!brief || left == null || waitingRoom == null || !waitingRoom.enterIfFree(user)) {
+            return null;
+        }
+        left.leave(user);
+        place = waitingRoom;
+        stage = Stage.FETCHING;
+        return left;
+    }
+
+    private synchronized void stepBack(Gate left, Stage before) {
+        if (stage == Stage.FETCHING) {
+            left.overdraw(user);
+            Objects.requireNonNull(place).leave(user);
+            place = left;
+            stage = before;
+        }
+    }
+
+    void enter(Gate gate, Stage next, Gate waiting) {
+        stage = Stage.QUEUED;
+        gate.enter(user, next.isInHeavyLane() ? and(this::noteSlow) : this);
+        synchronized (this) {
+            place = gate;
+            waitingRoom = waiting;
+            enteredNanos = System.nanoTime();
+            stage = next;
+        }
+    }
+
+    synchronized void leave() {
+        if (halt != null) {
+            halt.left.complete(null);
+        }
+        Objects.requireNonNull(place).leave(user);
+        place = null;
+        trial = null;
+        trialOver = false;
+        stage = Stage.READING;
+    }
+
+    synchronized void beginTrial(Trial limit) {
+        trial = limit;
+    }
+
+    /** Returns whether its time had run out, in which case the query may have been interrupted. */
+    synchronized boolean endTrial() {
+        trial = null;
+        return trialOver;
+    }
+
+    long nanosAtWork() {
+        return System.nanoTime() - enteredNanos;
+    }
+
+    /** Sends a quick query on to the heavy lane, where few run at once. */
+    synchronized void endQuickTrial() {
+        trialOver |= (stage == Stage.QUICK || stage == Stage.FETCHING) && trial != null;
+    }
+
+    /** Stops a query that is in the heavy lane, and then decides whether it fails. Returns true if so. */
+    boolean haltAndJudge(BooleanSupplier isGuilty) {
+        var mine = new Halt(new CompletableFuture<>(), new CompletableFuture<>());
+        synchronized (this) {
+            if (!stage.isInHeavyLane()) {
+                return false;
+            }
+            halt = mine;
+            interruptIfUnwanted();
+        }
+        try {
+            mine.guilty.complete(!Environment.SYSTEM.await(mine.left, HALT_PATIENCE) || isGuilty.getAsBoolean());
+        } finally {
+            mine.guilty.complete(true);
+        }
+        return mine.guilty.join();
+    }
+
+    /** After {@link Halted}, returns true if the query must fail, and otherwise lets it start again. */
+    boolean awaitVerdict() {
+        boolean guilty = Objects.requireNonNull(halt).guilty.join();
+        halt = null;
+        return guilty;
+    }
+
+    /** Says how to interrupt its work, or with null makes sure that no more interrupts reach that. */
+    synchronized void useInterrupt(@Nullable Runnable current) {
+        interrupt = current;
+    }
+
+    /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. The watchdog calls it often. */
+    synchronized void enforce() {
+        if (trial != null && trial.isUp().getAsBoolean()) {
+            Gate longGate = trial.longGate();
+            trial = null;
+            if (longGate != null && longGate.enterIfFree(user)) {
+                Objects.requireNonNull(place).leave(user);
+                place = longGate;
+                stage = Stage.LONG;
+            } else {
+                trialOver = true;
+            }
+        }
+        interruptIfUnwanted();
+    }
+
+    synchronized void interruptIfUnwanted() {
+        try {
+            check();
+        } catch (RuntimeException reasonToStop) {
+            if (interrupt != null) {
+                interrupt.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidewater.engine;
+
+import io.tidewater.base.HeapBudget;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The part of the {@link HeapBudget} for results that wait for their clients. Its last quarter is kept for users who hold little of it. */
+final class UnsentResults {
+    private final long limit;
+    private final Map<String, Long> byUser = new HashMap<>();
+    private long total;
+
+    UnsentResults(long limit) {
+        this.limit = limit;
+    }
+
+    /** Counts a result until the returned action is run. */
+    Runnable reserve(String user, long bytes) {
+        return tryReserve(user, bytes).orElseThrow(Failures::tooManyOpenResults);
+    }
+
+    Optional<Runnable> tryReserve(String user, long bytes) {
+        if (bytes <= QueryEngine.SMALL_RESULT_BYTES) {
+            return Optional.of(() -> {});
+        }
+        synchronized (this) {
+            boolean modest = byUser.getOrDefault(user, 0L) < limit / 16;
+            if (total + bytes > (modest ? limit : limit - limit / 4) || !HeapBudget.OF_PROCESS.tryTake(bytes)) {
+                return Optional.empty();
+            }
+            add(user, bytes);
+        }
+        var open = new AtomicBoolean(true);
+        return Optional.of(() -> {
+            if (open.getAndSet(false)) {
+                add(user, -bytes);
+                HeapBudget.OF_PROCESS.giveBack(bytes);
+            }
+        });
+    }
+
+    private synchronized void add(String user, long bytes) {
+        total += bytes;
+        byUser.merge(user, bytes, Long::sum);
+        byUser.remove(user, 0L);
+    }
+}

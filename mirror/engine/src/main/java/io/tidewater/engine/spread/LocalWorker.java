@@ -1,0 +1,59 @@
+package io.tidewater.engine.spread;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ColumnTotals;
+import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.split.Split;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Runs only a few shares at once, whichever nodes they come from: in a process apart, or else on their callers' threads. */
+public final class LocalWorker implements Worker {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+    private final Supplier<Optional<SplitRunner>> runner;
+    private final ShareProcess process;
+    private final Counter shares;
+    private final int threads;
+    private final Semaphore places;
+
+    /** @param runner empty while the node loads the mirror's logs */
+    LocalWorker(Supplier<Optional<SplitRunner>> runner, ShareProcess process, Counter shares, int threads) {
+        this.shares = shares;
+        this.runner = runner;
+        this.process = process;
+        this.threads = threads;
+        places = new Semaphore(threads, true);
+    }
+
+    int threads() {
+        return threads;
+    }
+
+    Optional<SplitRunner> runner() {
+        return runner.get();
+    }
+
+    @Override
+    public ColumnTotals totals(Split share, Cancellation cancellation) {
+        while (!Uninterruptibles.tryAcquireUninterruptibly(places, CHECK_INTERVAL)) {
+            cancellation.check();
+        }
+        try {
+            SplitRunner loaded = runner.get().orElseThrow(NotLoadedException::new);
+            shares.increment();
+            return process.totals(share, cancellation).orElseGet(() -> loaded.totals(share, cancellation));
+        } finally {
+            places.release();
+        }
+    }
+
+    /** The node is loading the mirror's logs. */
+    public static final class NotLoadedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+}

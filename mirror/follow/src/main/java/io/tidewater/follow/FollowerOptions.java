@@ -1,0 +1,76 @@
+package io.tidewater.follow;
+
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeFolder;
+import io.tidewater.base.Settings;
+import io.tidewater.log.Pin;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param memoryBytes for decoded columns, indexes and masks
+ * @param batchBytes for the descriptions of batches that no apply node has compacted yet. What they take comes out of {@code memoryBytes}.
+ * @param cacheDirectory without one, the disk cache is held in memory too
+ * @param retention how long replaced files stay in the store
+ * @param checkInterval between the requests of a head check that reads are waiting for
+ * @param pinHolder without one, nothing is written to the store
+ */
+public record FollowerOptions(
+        long memoryBytes,
+        long diskBytes,
+        long batchBytes,
+        @Nullable Path cacheDirectory,
+        Duration retention,
+        Duration checkInterval,
+        Optional<Pin.Holder> pinHolder) {
+    /** Half a minute of a busy metalog. */
+    private static final int PINNED_SLOTS = 128;
+
+    private static final double SHARE_OF_HEAP = 0.4;
+    private static final double BATCHES_SHARE_OF_HEAP = 0.15;
+
+    /** Small caches and no disk, for tools, tests and the simulation. */
+    public static FollowerOptions inMemory(long cacheBytes, Duration retention) {
+        return new FollowerOptions(
+                cacheBytes, cacheBytes, Long.MAX_VALUE, null, retention, Duration.ofMillis(10), Optional.empty());
+    }
+
+    public FollowerOptions pinning(Pin.Holder holder) {
+        return new FollowerOptions(
+                memoryBytes, diskBytes, batchBytes, cacheDirectory, retention, checkInterval, Optional.of(holder));
+    }
+
+    static FollowerOptions of(NodeContext context) {
+        Path cache = context.self().dataDir().resolve("cache");
+        // A second node may be running under this name, but not with this lock.
+        String holder = context.self().name() + "/" + NodeFolder.claim(context.self());
+        return new FollowerOptions(
+                context.get(Settings.QUERY_MEMORY_CACHE)
+                        .orElse((long) (Runtime.getRuntime().maxMemory() * SHARE_OF_HEAP)),
+                context.get(Settings.QUERY_DISK_CACHE).orElseGet(() -> automaticDiskBytes(context, cache)),
+                (long) (Runtime.getRuntime().maxMemory() * BATCHES_SHARE_OF_HEAP),
+                cache,
+                context.get(Settings.TABLES_RETENTION),
+                context.get(Settings.QUERY_HEAD_CHECK_INTERVAL),
+                Optional.of(new Pin.Holder(holder, PINNED_SLOTS)));
+    }
+
+    /** Two thirds of the room, shared with the machine's other nodes. What an earlier run left in the cache is room too. */
+    private static long automaticDiskBytes(NodeContext context, Path directory) {
+        long neighbours = context.config().nodes().stream()
+                .filter(node -> node.host().equals(context.self().host()))
+                .count();
+        try (Stream<Path> files = Files.walk(Files.createDirectories(directory))) {
+            long left = files.mapToLong(file -> file.toFile().length()).sum();
+            return (Files.getFileStore(directory).getUsableSpace() + left) * 2 / 3 / Math.max(1, neighbours);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use the folder " + directory, e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidewater.follow;
+
+import io.tidewater.base.Position;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.split.Split;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.TableState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** A snapshot whose scans stop once the guard throws. */
+record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements Snapshot {
+    @Override
+    public Position position() {
+        return snapshot.position();
+    }
+
+    @Override
+    public Optional<Instant> commitTime() {
+        return snapshot.commitTime();
+    }
+
+    @Override
+    public List<TableSchema> tables() {
+        return snapshot.tables();
+    }
+
+    @Override
+    public Attributes database() {
+        return snapshot.database();
+    }
+
+    @Override
+    public TableSummary summary(int tableId) {
+        return snapshot.summary(tableId);
+    }
+
+    @Override
+    public Optional<TableState> target(int tableId) {
+        return snapshot.target(tableId);
+    }
+
+    @Override
+    public Object contents(int tableId) {
+        return snapshot.contents(tableId);
+    }
+
+    @Override
+    public void fetchAhead(List<ScanRequest> requests) {
+        snapshot.fetchAhead(requests);
+    }
+
+    @Override
+    public Split plan(ScanRequest request) {
+        return snapshot.plan(request);
+    }
+
+    @Override
+    public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
+        return snapshot.scan(requests, cancellation.and(guard));
+    }
+}

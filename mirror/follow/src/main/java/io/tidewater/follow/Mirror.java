@@ -1,0 +1,69 @@
+package io.tidewater.follow;
+
+import io.tidewater.base.NodeReport;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.cache.LogHeads;
+import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.Snapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A query node's view of the mirror. Any thread may call it. */
+public interface Mirror {
+    /**
+     * Fixes the position of a read that has arrived: none older than any read of this database that has finished, on any
+     * node. This waits for one round among the query nodes.
+     *
+     * @throws ReadException if the options cannot be met
+     */
+    Read begin(Database database, ReadOptions options);
+
+    /**
+     * Like {@link #begin}, but may guess the position and return at once. The guess is wrong if another node has
+     * just moved on, so this is for queries that are short and have no effects.
+     */
+    default Read beginEarly(Database database, ReadOptions options) {
+        return begin(database, options);
+    }
+
+    /**
+     * The newest snapshot that this node has, at once and with no head check, or nothing while it starts. It is for
+     * describing statements and for status, not for answers.
+     */
+    Optional<Snapshot> latest(Database database);
+
+    /**
+     * @param snapshots the one that is served now, and then those that probably will be; none while the node starts
+     * @param passed the last few that were served before, oldest first
+     * @param moved completes when there may be others
+     */
+    record Outlook(List<Snapshot> snapshots, List<Snapshot> passed, CompletableFuture<?> moved) {}
+
+    /** For preparing answers ahead. None of it has been confirmed, so only a read at the same position may use them. */
+    default Outlook outlook(Database database) {
+        return new Outlook(List.of(), List.of(), new CompletableFuture<>());
+    }
+
+    /** They cover every snapshot that it has given since it last loaded the logs. Empty while it loads them. */
+    default Optional<LogHeads> heads() {
+        return Optional.empty();
+    }
+
+    /** See {@link LogHeads#ledTo}. */
+    default boolean descendsFrom(LogHeads heads) {
+        return false;
+    }
+
+    /** Runs splits through this node's caches. Empty while the node starts. */
+    default Optional<SplitRunner> splitRunner() {
+        return Optional.empty();
+    }
+
+    /** For how long neither the store nor a peer has told it of a new entry in the metalog. */
+    Duration sinceNewEntry();
+
+    /** Whether this node has caught up, why not, and its positions, lag and cache figures. */
+    NodeReport report();
+}

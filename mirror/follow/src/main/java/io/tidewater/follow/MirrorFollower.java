@@ -1,0 +1,361 @@
+package io.tidewater.follow;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Metrics;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeReport;
+import io.tidewater.base.RetryPolicy;
+import io.tidewater.base.Role;
+import io.tidewater.base.Settings;
+import io.tidewater.follow.HeadCheck.NoAnswerException;
+import io.tidewater.follow.agree.Agreement;
+import io.tidewater.follow.agree.Member;
+import io.tidewater.follow.agree.Membership;
+import io.tidewater.follow.agree.MembershipKeeper;
+import io.tidewater.follow.agree.MembershipLog;
+import io.tidewater.follow.agree.Note;
+import io.tidewater.follow.agree.PeerPort;
+import io.tidewater.follow.agree.Peers;
+import io.tidewater.log.BelowFloorException;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.scan.cache.BoundedCache;
+import io.tidewater.scan.cache.LogHeads;
+import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.MirrorState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Mirror} of a query node. {@link #start} gives its jobs threads; a simulation calls {@link #step} instead. */
+public final class MirrorFollower implements Mirror, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorFollower.class);
+    /** With no read waiting, the logs are polled this many times less often. */
+    private static final int IDLE_SLOWDOWN = 8;
+
+    private static final Duration MAX_IDLE_PERIOD = Duration.ofMillis(500);
+    private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
+    private static final Duration REQUESTS_PERIOD = Duration.ofSeconds(1);
+    private static final RetryPolicy RETRY = RetryPolicy.every(Duration.ofMillis(250));
+
+    /** How often a node that gets its entries from peers looks at the store itself. */
+    private static final Duration CLIENT_PERIOD = Duration.ofSeconds(2);
+
+    /**
+     * How a follower takes part in agreement.
+     *
+     * @param wantsSeat if not, it is only ever the members' client
+     * @param hasPeers whether the cluster has other query nodes
+     */
+    public record Peering(Member self, Peers peers, boolean wantsSeat, boolean hasPeers) {}
+
+    private record Agreeing(Agreement agreement, MembershipKeeper keeper, AgreedReads reads) {}
+
+    private final Environment environment;
+    private final Follower follower;
+    private final ProvenReads reads;
+    private final Optional<Agreeing> agreeing;
+    private final Duration idlePeriod;
+    private final Map<String, String> failures = new ConcurrentSkipListMap<>();
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean closed;
+
+    /** One that reads by the store's head alone, and so is in no order with query nodes. */
+    public MirrorFollower(Environment environment, ObjectStore store, UUID mirror, FollowerOptions options) {
+        this(environment, store, mirror, options, Optional.empty());
+    }
+
+    public MirrorFollower(
+            Environment environment,
+            ObjectStore store,
+            UUID mirror,
+            FollowerOptions options,
+            Optional<Peering> peering) {
+        this.environment = environment;
+        follower = new Follower(environment, store, mirror, options, peering.isPresent());
+        reads = new ProvenReads(follower, environment, options);
+        agreeing = peering.map(given -> {
+            var log = new MembershipLog(store, environment);
+            var agreement = new Agreement(given.self, follower.tails(), given.peers, log, environment);
+            BooleanSupplier mayBeReplaced = () -> given.hasPeers
+                    && follower.timeline()
+                            .filter(now -> now.served(Database.LIVE).allowsWatching())
+                            .isPresent();
+            var keeper = new MembershipKeeper(
+                    agreement, log, follower::readHeads, given.wantsSeat, mayBeReplaced, environment);
+            return new Agreeing(agreement, keeper, new AgreedReads(follower, reads, agreement, keeper, environment));
+        });
+        idlePeriod = Comparators.min(MAX_IDLE_PERIOD, options.checkInterval().multipliedBy(IDLE_SLOWDOWN));
+    }
+
+    /** Returns at once; {@link #report} tells when the logs are loaded. */
+    public static MirrorFollower start(NodeContext context, ObjectStore store, PeerPort port) {
+        // A request costs fewer wake-ups on a thread of its own. The caches and the head check bound how many are under
+        // way.
+        Environment environment = Environment.onThreads(
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("store-io-", 0).daemon().factory()),
+                context.environment().cpu());
+        var peering = new Peering(
+                port.self(),
+                port.peers(),
+                context.get(Settings.QUERY_AGREEMENT).equals("on"),
+                context.config().nodes(Role.QUERY).size() > 1);
+        var mirror = new MirrorFollower(
+                environment, store, context.config().id(), FollowerOptions.of(context), Optional.of(peering));
+        mirror.register(context.metrics());
+        port.serve(mirror::answer);
+        return mirror.startThreads();
+    }
+
+    public MirrorFollower startThreads() {
+        loop("follow the metalog", () -> {
+            follower.followMetalog(isClient() ? CLIENT_PERIOD : idlePeriod);
+            environment.sleep(idlePeriod);
+        });
+        loop("follow the version log", () -> {
+            follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
+            environment.sleep(Comparators.max(VERSIONS_PERIOD, idlePeriod));
+        });
+        loop("pin the logs", () -> environment.sleep(follower.keepPinned()));
+        loop("ask for indexes", () -> {
+            follower.requestIndexes();
+            environment.sleep(REQUESTS_PERIOD);
+        });
+        loop("fetch new changes", () -> {
+            CompletableFuture<Void> next =
+                    follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
+            if (!follower.warmBatches()) {
+                environment.await(next, VERSIONS_PERIOD);
+            }
+        });
+        if (agreeing.isPresent()) {
+            loop("call the other query nodes", () -> {
+                pulse();
+                environment.sleep(MembershipKeeper.PULSE);
+            });
+            loop("keep the query nodes' membership", this::keepMembership);
+        }
+        return this;
+    }
+
+    /** See {@link BoundedCache#lend}. */
+    public void lendHeap(long bytes) {
+        follower.storage().memory().lend(bytes);
+    }
+
+    public Note answer(Note request) {
+        return agreeing.orElseThrow().agreement.answer(request);
+    }
+
+    /** See {@link MembershipKeeper#pulse}. */
+    public void pulse() {
+        follower.noteMark();
+        agreeing.orElseThrow().reads.noteRecorded();
+        agreeing.orElseThrow().keeper.pulse();
+    }
+
+    /** See {@link MembershipKeeper#keep}. A node takes no seat before it has loaded the logs, which shows that the bucket is its own. */
+    public void keepMembership() {
+        if (follower.confirmed(Database.LIVE).isPresent()) {
+            agreeing.orElseThrow().reads.keepMembership();
+        } else {
+            environment.sleep(MembershipKeeper.PULSE);
+        }
+    }
+
+    private boolean isClient() {
+        return agreeing.filter(now -> now.keeper.isClient()).isPresent();
+    }
+
+    /** One round of every job. A failure of the store ends it early and shows in {@link #report}; others are thrown. */
+    public void step() {
+        try {
+            try {
+                follower.followMetalog(isClient() ? CLIENT_PERIOD : Duration.ZERO);
+                follower.warmBatches();
+            } finally {
+                // Only a newer version can make room for more batches.
+                follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
+            }
+            follower.keepPinned();
+            follower.requestIndexes();
+            failures.clear();
+        } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
+            failures.put("follow the logs", describe(e));
+        }
+    }
+
+    @Override
+    public Read begin(Database database, ReadOptions options) {
+        return agreeing.isPresent()
+                ? agreeing.get().reads.begin(database, options, false)
+                : reads.begin(database, options);
+    }
+
+    @Override
+    public Read beginEarly(Database database, ReadOptions options) {
+        return agreeing.isPresent()
+                ? agreeing.get().reads.begin(database, options, true)
+                : reads.begin(database, options);
+    }
+
+    /** A read of {@code applied}, for one who opens the files itself. */
+    public MirrorState readApplied() {
+        Read read;
+        do {
+            read = begin(Database.APPLIED, ReadOptions.DEFAULT);
+        } while (!read.confirm());
+        return ((GuardedSnapshot) read.snapshot()).snapshot().state();
+    }
+
+    @Override
+    public Optional<Snapshot> latest(Database database) {
+        return follower.confirmed(database).map(Snapshot.class::cast);
+    }
+
+    @Override
+    public Outlook outlook(Database database) {
+        return follower.timeline()
+                .map(timeline -> timeline.outlook(database))
+                .orElseGet(() -> Mirror.super.outlook(database));
+    }
+
+    @Override
+    public Optional<LogHeads> heads() {
+        return follower.timeline().map(Timeline::heads).map(LogHeads::of);
+    }
+
+    @Override
+    public boolean descendsFrom(LogHeads heads) {
+        return heads.ledTo(follower.chains());
+    }
+
+    @Override
+    public Optional<SplitRunner> splitRunner() {
+        return follower.timeline().map(timeline -> new SplitRunner(timeline.caches()));
+    }
+
+    @Override
+    public Duration sinceNewEntry() {
+        return follower.sinceNewEntry();
+    }
+
+    @Override
+    public NodeReport report() {
+        List<String> problems = new ArrayList<>();
+        failures.forEach((job, failure) -> problems.add("Cannot %s: %s".formatted(job, failure)));
+        Storage storage = follower.storage();
+        storage.diskProblem().ifPresent(problems::add);
+        Optional<Timeline> timeline = follower.timeline();
+        if (timeline.isEmpty() && problems.isEmpty()) {
+            problems.add("It is loading the mirror's logs from the store.");
+        }
+        boolean current = reads.hearsStore(Database.LIVE);
+        if (agreeing.isPresent()) {
+            MembershipKeeper keeper = agreeing.get().keeper;
+            Membership membership = agreeing.get().agreement.membership();
+            if (keeper.isStalled()) {
+                problems.add("It cannot prove that it is current: %s.".formatted(keeper.obstacle()));
+            }
+            if (keeper.isOutcast()) {
+                problems.add(
+                        "The other query nodes keep leaving it out, because %s does not answer their calls. Open that port to them."
+                                .formatted(agreeing.get().agreement.self()));
+            }
+            current = keeper.isReady() && (current || (!membership.isVacant() && follower.isLevelWithPeers()));
+        }
+        boolean serving = current && timeline.filter(now -> !now.isFull()).isPresent();
+        return new NodeReport(serving, false, problems);
+    }
+
+    public void register(Metrics metrics) {
+        metrics.watch(
+                Gauges.CAPTURED_POSITION,
+                () -> follower.timeline().map(Timeline::history),
+                history -> history.end(history.headBatch()).position().value());
+        metrics.watch(
+                Gauges.APPLIED_POSITION,
+                () -> follower.confirmed(Database.APPLIED),
+                applied -> applied.position().value());
+        Supplier<Optional<MirrorSnapshot>> live = () -> follower.confirmed(Database.LIVE);
+        metrics.watch(
+                Gauges.LIVE_POSITION, live, snapshot -> snapshot.position().value());
+        metrics.watch("unreadable_tables", live, MirrorSnapshot::unreadableTables);
+        metrics.watch(
+                Gauges.LAG_SECONDS,
+                () -> live.get().filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0),
+                snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3));
+        Storage storage = follower.storage();
+        metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
+        metrics.watch("memory_cache_loads_total", storage.memory()::loads);
+        metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
+        metrics.watch("fetches_total", storage::fetches);
+        metrics.watch("fetched_bytes_total", storage::bytesFetched);
+        agreeing.map(Agreeing::agreement).ifPresent(agreement -> {
+            metrics.watch("membership_number", () -> agreement.membership().number());
+            metrics.watch("member", () -> agreement.membership().settled().contains(agreement.self()) ? 1 : 0);
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        threads.forEach(Thread::interrupt);
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        agreeing.ifPresent(now -> now.keeper.leave());
+        follower.keepDiskCache();
+        follower.unpin();
+    }
+
+    private void loop(String job, Runnable round) {
+        Supplier<Boolean> attempt = () -> {
+            round.run();
+            return true;
+        };
+        threads.add(Thread.ofPlatform().name(job.replace(' ', '-')).daemon().start(() -> {
+            try {
+                while (!closed) {
+                    RETRY.call(environment, attempt, RuntimeException.class, failure -> goesOnAfter(job, failure));
+                    failures.remove(job);
+                }
+            } catch (RuntimeException _) {
+                // Only closing ends the retries.
+            }
+        }));
+    }
+
+    private boolean goesOnAfter(String job, RuntimeException failure) {
+        if (closed) {
+            return false;
+        }
+        if (failures.put(job, describe(failure)) == null) {
+            boolean expected = failure instanceof StoreException || failure instanceof NoAnswerException;
+            LOG.warn("Cannot {}, and will keep trying: {}", job, describe(failure), expected ? null : failure);
+        }
+        return true;
+    }
+
+    private static String describe(RuntimeException e) {
+        String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+        return message.endsWith(".") ? message : message + ".";
+    }
+}

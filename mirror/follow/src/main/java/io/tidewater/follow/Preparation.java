@@ -1,0 +1,133 @@
+package io.tidewater.follow;
+
+import com.google.common.collect.Lists;
+import io.tidewater.scan.snapshot.History;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
+import io.tidewater.scan.split.Part;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.CachedFile;
+import io.tidewater.scan.view.TableCaches;
+import io.tidewater.scan.view.TableView;
+import io.tidewater.scan.view.Warmer;
+import io.tidewater.table.state.MirrorState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Warms the tables in use for what {@code live} is about to serve: batches ahead of its position, and new versions. */
+final class Preparation {
+    private static final Duration BATCH_LIMIT = Duration.ofSeconds(2);
+
+    private final Timeline timeline;
+    private final TableCaches caches;
+    private long warmedBatch;
+    private Set<Integer> warmedTables = Set.of();
+
+    Preparation(Timeline timeline) {
+        this.timeline = timeline;
+        caches = timeline.caches();
+        warmedBatch = timeline.history().servedBatch();
+    }
+
+    /** For one thread at a time. Returns false if there was nothing to do. */
+    boolean warmBatches() {
+        History history = timeline.history();
+        long after = warmedBatch;
+        if (after >= history.headBatch()) {
+            return false;
+        }
+        warmedBatch = history.headBatch();
+        var warmer = new Warmer(caches, BATCH_LIMIT);
+        MirrorSnapshot head = history.at(caches, history.headBatch());
+        List<TableParts> tables =
+                caches.inUse(head::has).stream().map(head::parts).toList();
+        prepare(
+                warmer,
+                tables,
+                Lists.transform(
+                        tables,
+                        table -> table.pending().stream()
+                                .filter(part -> part instanceof Part.Pending pending && pending.through() > after)
+                                .map(Part.class::cast)
+                                .toList()));
+        mask(warmer, history, Math.max(after + 1, history.servedBatch()));
+        return true;
+    }
+
+    /**
+     * Fetches the pending segments of tables that have just come into use. Every mask needs their keys, and a query would
+     * ask for them one after another. For one thread at a time.
+     */
+    void warmNewTables(Duration limit) {
+        MirrorSnapshot live = timeline.history().served(caches);
+        List<Integer> inUse = caches.inUse(live::has);
+        List<Map.Entry<Part, CachedFile>> pending = new ArrayList<>();
+        for (int tableId : inUse) {
+            if (!warmedTables.contains(tableId)) {
+                TableParts table = live.parts(tableId);
+                TableView view = caches.view(table.table());
+                table.pending().forEach(part -> pending.add(Map.entry(part, view.file(part))));
+            }
+        }
+        warmedTables = Set.copyOf(inUse);
+        pending.sort(
+                Map.Entry.comparingByKey(Comparator.comparingLong(Part::recency).reversed()));
+        new Warmer(caches, limit).fetch(Lists.transform(pending, Map.Entry::getValue));
+    }
+
+    void warmRecentFiles(Duration limit) {
+        MirrorSnapshot live = timeline.history().served(caches);
+        new Warmer(caches, limit).fetchRecent(Lists.transform(caches.inUse(live::has), live::parts));
+    }
+
+    /** Warms the files that the version brings, for at most the limit. It must be one that can be adopted. */
+    void warmVersion(MirrorState version, Duration limit) {
+        var warmer = new Warmer(caches, limit);
+        History history = timeline.history();
+        if (!history.canAdopt(version)) {
+            return;
+        }
+        MirrorSnapshot before = history.served(caches);
+        MirrorSnapshot after = history.adopt(version).served(caches);
+        List<TableParts> tables = new ArrayList<>();
+        List<List<Part>> added = new ArrayList<>();
+        for (int tableId : caches.inUse(after::has)) {
+            Set<Part.Identity> known = new HashSet<>();
+            before.parts(tableId).all().forEach(part -> known.add(part.identity()));
+            tables.add(after.parts(tableId));
+            added.add(after.parts(tableId).all().reversed().stream()
+                    .filter(part -> !known.contains(part.identity()))
+                    .toList());
+        }
+        prepare(warmer, tables, added);
+        tables.forEach(warmer::fetchDeletes);
+        // The first pass takes long enough for further batches to arrive.
+        for (int pass = 0; pass < 2 && timeline.history().canAdopt(version); pass++) {
+            History adopted = timeline.history().adopt(version);
+            mask(warmer, adopted, adopted.servedBatch());
+        }
+    }
+
+    private void prepare(Warmer warmer, List<TableParts> tables, List<List<Part>> added) {
+        List<CachedFile> files = new ArrayList<>();
+        for (int i = 0; i < tables.size(); i++) {
+            files.addAll(Lists.transform(added.get(i), caches.view(tables.get(i).table())::file));
+        }
+        warmer.fetch(files);
+        for (int i = 0; i < tables.size(); i++) {
+            warmer.decode(tables.get(i).table(), added.get(i));
+        }
+    }
+
+    private void mask(Warmer warmer, History history, long firstBatch) {
+        long lastBatch = Math.min(history.headBatch(), history.servedBatch() + TableView.MASKS_AHEAD);
+        for (long batch = firstBatch; batch <= lastBatch; batch++) {
+            MirrorSnapshot snapshot = history.at(caches, batch);
+            caches.inUse(snapshot::has).forEach(tableId -> warmer.mask(snapshot.parts(tableId)));
+        }
+    }
+}

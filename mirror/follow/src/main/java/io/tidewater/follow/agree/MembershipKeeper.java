@@ -1,0 +1,334 @@
+package io.tidewater.follow.agree;
+
+import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.base.Environment;
+import io.tidewater.follow.agree.Agreement.Stall;
+import io.tidewater.objects.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the membership: founds one, joins it, removes silent members, and leaves. Clocks decide only when a change is
+ * tried. Each is written to the store before anyone acts on it, so the old membership goes on while the store is away.
+ *
+ * <p>A member that is left alone makes itself replaceable. Its reads then wait for the store, but no other node depends on
+ * its return. Until that is written, the members that were left out can replace it.
+ */
+public final class MembershipKeeper {
+    public static final Duration PULSE = Duration.ofMillis(20);
+
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipKeeper.class);
+
+    /** Further nodes are the members' clients. */
+    private static final int SEATS = 3;
+
+    /**
+     * Silence is counted in pulses, so that a node does not blame others for its own pause. Removal takes a PUT, so
+     * it would not shorten the wait for a shorter silence, such as a garbage collection.
+     */
+    private static final int PULSES_TO_REMOVE = 5;
+
+    /** A node that hears under half of the members, or is none, gives them time to act first. */
+    private static final int PULSES_TO_REMOVE_AS_OUTSIDER = 25;
+
+    /**
+     * When a member's calls arrive and its answers do not, this node is probably the slow one. If it removed the others, all
+     * reads would depend on it alone.
+     */
+    private static final int PULSES_TO_REMOVE_A_CALLER = 500;
+
+    /**
+     * A process's first call includes a handshake in cold code, and a founder records nothing until it has read the logs'
+     * heads. With less patience, nodes that start together would replace each other in turn.
+     */
+    private static final int PULSES_FOR_A_FIRST_CALL = 150;
+
+    /** An idle client asks the members for new entries only at every so many pulses. */
+    private static final int CLIENT_PULSES = 5;
+
+    private static final Duration LOOK_PERIOD = Duration.ofSeconds(2);
+    private static final Duration LOOK_PERIOD_WHEN_STALLED = Duration.ofMillis(250);
+    private static final Duration TROUBLE = Duration.ofSeconds(1);
+    private static final Duration MAX_PAUSE_BEFORE_JOINING = Duration.ofMinutes(1);
+
+    /** The pause has grown to this after six seats were lost in a row. */
+    private static final Duration PAUSE_OF_AN_OUTCAST = Duration.ofSeconds(12);
+
+    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(10);
+
+    /** For a member that was only slow. Every node has a connection to it, and would need a new one to its replacement. */
+    private static final Duration SEAT_KEPT = Duration.ofSeconds(10);
+
+    /** A node that has kept its seat for so long can be called, so if it loses the seat it joins again at once. */
+    private static final Duration STEADY = Duration.ofSeconds(1);
+
+    /** Nodes that cannot call a lone member take longer to learn of it. */
+    private static final Duration STEADY_ALONE = Duration.ofSeconds(10);
+
+    private final Agreement agreement;
+    private final Member self;
+    private final MembershipLog log;
+    private final Runnable readHeads;
+    private final Environment environment;
+    private final boolean wantsSeat;
+    private final BooleanSupplier mayBeReplaced;
+    private volatile long refusedUntilNanos;
+    private volatile boolean hasSettled;
+    private volatile boolean foundSeatsFull;
+    private volatile CompletableFuture<Void> wake = new CompletableFuture<>();
+    private volatile boolean hasLooked;
+    private long lookedNanos;
+    private long joinedNanos;
+    private long seatedNanos;
+    private long seatsFullNanos;
+    private long pulses;
+    private volatile Duration pauseBeforeJoining = Duration.ZERO;
+
+    /**
+     * @param readHeads raises the marks to the heads of the logs in the store
+     * @param mayBeReplaced whether there are other nodes that could take over from this one
+     */
+    public MembershipKeeper(
+            Agreement agreement,
+            MembershipLog log,
+            Runnable readHeads,
+            boolean wantsSeat,
+            BooleanSupplier mayBeReplaced,
+            Environment environment) {
+        this.agreement = agreement;
+        self = agreement.self();
+        this.log = log;
+        this.readHeads = readHeads;
+        this.wantsSeat = wantsSeat;
+        this.mayBeReplaced = mayBeReplaced;
+        this.environment = environment;
+        refusedUntilNanos = environment.nanoTime();
+        seatsFullNanos = environment.nanoTime() - SEAT_KEPT.toNanos();
+        joinedNanos = environment.nanoTime();
+    }
+
+    /** To be called every {@link #PULSE}. It does not wait for the store. */
+    public void pulse() {
+        pulses++;
+        Membership now = agreement.membership();
+        boolean roundIsDue =
+                pulses % CLIENT_PULSES == 0 || (now.has(self) && !now.watched()) || !agreement.hasAgreedUnder(now);
+        if (agreement
+                .pulse(roundIsDue)
+                .filter(stall -> stall.pulses() >= PULSES_TO_REMOVE)
+                .isPresent()) {
+            wake.complete(null);
+        }
+    }
+
+    /**
+     * Makes at most one change, or waits a little if none is due. For one thread at a time.
+     *
+     * @return whether it looked at the store and found no members
+     */
+    @CanIgnoreReturnValue
+    public boolean keep() {
+        wake = new CompletableFuture<>();
+        Membership now = agreement.membership();
+        if (now.settled().contains(self) && !agreement.isInformed()) {
+            // Until the founding, others may have been reading by the store's head.
+            readHeads.run();
+            agreement.noteInformed(now);
+            return false;
+        }
+        if (now.settled().contains(self)) {
+            hasSettled = true;
+            seatedNanos = environment.nanoTime();
+            if (seatedNanos - joinedNanos > (now.settled().size() > 1 ? STEADY : STEADY_ALONE).toNanos()) {
+                pauseBeforeJoining = Duration.ZERO;
+            }
+        }
+        Optional<Stall> stall = agreement.stall().filter(found -> found.pulses() >= PULSES_TO_REMOVE);
+        Optional<Membership> change =
+                hasLooked ? stall.flatMap(this::mend).or(() -> enter(now)).or(() -> open(now)) : Optional.empty();
+        Duration period = stall.isPresent() ? LOOK_PERIOD_WHEN_STALLED : LOOK_PERIOD;
+        if (change.isPresent()) {
+            try {
+                propose(change.get());
+            } catch (StoreException e) {
+                if (!e.permanent() || now.has(self)) {
+                    throw e;
+                }
+                LOG.info("This node cannot order reads, since it may not write under pins/. {}", e.getMessage());
+                refusedUntilNanos = environment.nanoTime() + PAUSE_AFTER_REFUSAL.toNanos();
+            }
+        } else if (!hasLooked || environment.nanoTime() - lookedNanos > period.toNanos()) {
+            lookedNanos = environment.nanoTime();
+            Membership found = log.newest(now);
+            agreement.adopt(found);
+            hasLooked = true;
+            return found.isVacant();
+        } else {
+            environment.await(wake, PULSE.multipliedBy(5));
+        }
+        return false;
+    }
+
+    /** Gives up this process's seat, so that nobody will wait for it. For after the last {@link #keep}. */
+    public void leave() {
+        try {
+            if (hasLooked) {
+                giveUpSeat();
+            }
+        } catch (StoreException e) {
+            LOG.info("This node may stay a member until it is removed or starts again. {}", e.getMessage());
+        } finally {
+            agreement.retire();
+        }
+    }
+
+    private void giveUpSeat() {
+        // A change that was cut short may have landed.
+        agreement.adopt(log.newest(agreement.membership()));
+        for (Membership now = agreement.membership(); now.has(self); now = agreement.membership()) {
+            if (now.settled().equals(List.of(self))) {
+                agreement.retire();
+                propose(now.vacated());
+            } else {
+                propose(now.without(List.of(self), mayBeReplaced.getAsBoolean()));
+            }
+        }
+        if (!agreement.membership().isVacant()) {
+            // The others hear of it sooner from a round than from the store.
+            environment.await(agreement.ask(), LOOK_PERIOD_WHEN_STALLED);
+        }
+    }
+
+    /** Whether members bring this node the logs' entries, so that it need seldom look itself. */
+    public boolean isClient() {
+        Membership now = agreement.membership();
+        return !now.isVacant() && !now.has(self) && !isStalled();
+    }
+
+    /** Whether it can order reads, and has taken a seat if one was free when it started. */
+    public boolean isReady() {
+        return hasLooked && !isStalled() && !isStarting();
+    }
+
+    /** Whether it has lost every seat that it took lately, and so waits long before it takes the next. */
+    public boolean isOutcast() {
+        return pauseBeforeJoining.compareTo(PAUSE_OF_AN_OUTCAST) >= 0;
+    }
+
+    public boolean isStalled() {
+        return !agreement.membership().isVacant() && agreement.nanosSinceAgreed() > TROUBLE.toNanos();
+    }
+
+    /** Why the running round does not end. */
+    public String obstacle() {
+        Stall stall = agreement.stall().orElse(null);
+        if (stall == null || stall.silent().isEmpty() || stall.silent().contains(self)) {
+            return "the store does not answer";
+        }
+        if (stall.membership().isReplaceableBy(self)
+                || !stall.silent().containsAll(stall.membership().settled())) {
+            return "%s does not answer, and has not been left out, which takes the store".formatted(stall.silent());
+        }
+        return "it reaches none of the query nodes that order reads, %s. Start or reconnect one. If they have all stopped for good, run `tidewater forget-query-nodes`"
+                .formatted(stall.membership().settled());
+    }
+
+    private boolean isStarting() {
+        return !hasSettled && !foundSeatsFull && maySit();
+    }
+
+    private boolean mayPropose() {
+        return environment.nanoTime() - refusedUntilNanos >= 0;
+    }
+
+    private boolean maySit() {
+        return wantsSeat && mayPropose();
+    }
+
+    private Optional<Membership> mend(Stall stall) {
+        Membership stalled = stall.membership();
+        List<Member> silent = stall.silent().stream()
+                .filter(member -> stall.pulses() >= PULSES_TO_REMOVE_A_CALLER
+                        || !stall.calling().contains(member))
+                .toList();
+        if (!mayPropose() || silent.isEmpty() || silent.contains(self)) {
+            return Optional.empty();
+        }
+        boolean patient = !stalled.settled().contains(self)
+                || 2 * stall.silent().size() > stalled.members().size();
+        if (patient && stall.pulses() < PULSES_TO_REMOVE_AS_OUTSIDER) {
+            return Optional.empty();
+        }
+        if (isStarting() && stall.mayBeSlow() && stall.pulses() < PULSES_FOR_A_FIRST_CALL) {
+            return Optional.empty();
+        }
+        if (!silent.containsAll(stalled.settled())) {
+            return Optional.of(stalled.without(silent, mayBeReplaced.getAsBoolean()));
+        }
+        boolean succeeds = stalled.settled().stream().anyMatch(self::succeeds);
+        if (succeeds && wantsSeat) {
+            return Optional.of(stalled.foundedBy(self, mayBeReplaced.getAsBoolean()));
+        }
+        // Nodes that cannot reach each other all answer while there are no members.
+        return succeeds || stalled.isReplaceableBy(self) ? Optional.of(stalled.vacated()) : Optional.empty();
+    }
+
+    private Optional<Membership> open(Membership now) {
+        boolean isDue = now.watched() || (now.joining().isEmpty() && mayBeReplaced.getAsBoolean());
+        return isDue && !now.replaceable() && now.settled().equals(List.of(self))
+                ? Optional.of(now.opening())
+                : Optional.empty();
+    }
+
+    private Optional<Membership> enter(Membership now) {
+        if (!maySit() || now.settled().contains(self)) {
+            return Optional.empty();
+        }
+        long time = environment.nanoTime();
+        boolean hasPaused = time - joinedNanos >= pauseBeforeJoining.toNanos();
+        if (now.isVacant()) {
+            return hasPaused ? Optional.of(now.foundedBy(self, mayBeReplaced.getAsBoolean())) : Optional.empty();
+        }
+        if (!agreement.hasAgreedUnder(now)) {
+            return Optional.empty();
+        }
+        if (now.has(self)) {
+            agreement.noteInformed(now);
+            return Optional.of(now.settling(self));
+        }
+        if (now.members().size() >= SEATS) {
+            pauseBeforeJoining = Duration.ZERO;
+            seatsFullNanos = time;
+            foundSeatsFull = true;
+            return Optional.empty();
+        }
+        // While two members remain, one that was slow stays out for a while, since as a client it makes nobody wait.
+        boolean holdsBack = now.settled().size() > 1
+                && (hasSettled
+                        ? time - seatedNanos < SEAT_KEPT.toNanos() / 2
+                        : time - seatsFullNanos < SEAT_KEPT.toNanos());
+        return !holdsBack && hasPaused ? Optional.of(now.joinedBy(self)) : Optional.empty();
+    }
+
+    private void propose(Membership proposal) {
+        boolean hadSeat = agreement.membership().has(self);
+        Membership found = log.propose(proposal);
+        agreement.adopt(found);
+        if (!found.equals(proposal)) {
+            return;
+        }
+        LOG.info("Reads are now ordered by {} (membership {}).", found.members(), found.number());
+        if (found.has(self) && !hadSeat) {
+            // A node that the members cannot call is removed each time, which makes their reads wait.
+            pauseBeforeJoining = Comparators.min(
+                    pauseBeforeJoining.multipliedBy(2).plus(PULSE.multipliedBy(10)), MAX_PAUSE_BEFORE_JOINING);
+            joinedNanos = environment.nanoTime();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Orders reads among query nodes, so that none waits for the store. */
+package io.tidewater.follow.agree;

@@ -1,0 +1,2 @@
+/** Follows both logs and gives each read an immutable view of all tables at one position. */
+package io.tidewater.follow;

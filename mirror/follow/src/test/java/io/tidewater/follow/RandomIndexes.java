@@ -1,0 +1,105 @@
+package io.tidewater.follow;
+
+import io.tidewater.apply.indexes.IndexRunWriter;
+import io.tidewater.apply.work.Limits;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.base.Environment;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.state.Change;
+import io.tidewater.table.state.DeleteVectors;
+import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** Indexes a written mirror with apply's own writer, at random: some columns, some files, some merges, some losses. */
+final class RandomIndexes {
+    private final Random random;
+    private final WrittenMirror mirror;
+    private final Workbench bench;
+    private final DeleteVectors vectors;
+    private int objects;
+
+    /** Pages, parts and the memory for sorting are small next to a file of about so many rows. */
+    RandomIndexes(Random random, Environment environment, WrittenMirror mirror, int rows) {
+        this.random = random;
+        this.mirror = mirror;
+        bench = new Workbench(
+                environment,
+                mirror.store,
+                new Limits(1, 500L * rows, 1000, 4000 + 20 * rows, 100, 4, 1 << 20, 1, 4, 512));
+        vectors = new DeleteVectors(environment, mirror.store, 1 << 20);
+    }
+
+    void step() {
+        for (int tableId : mirror.state().tables().keySet()) {
+            for (Column column : mirror.state().table(tableId).schema().columns()) {
+                define(mirror.state().table(tableId), column);
+            }
+            TableState table = mirror.state().table(tableId);
+            table.indexes().values().stream()
+                    .filter(index -> index.definition().fits(table.schema()))
+                    .forEach(index -> change(table, index));
+        }
+    }
+
+    private void define(TableState table, Column indexed) {
+        if (table.indexes().values().stream()
+                .noneMatch(index -> index.definition().columnId() == indexed.id())) {
+            boolean all = random.nextBoolean();
+            List<Integer> held = table.schema().columns().stream()
+                    .map(Column::id)
+                    .filter(id -> all
+                            || id == indexed.id()
+                            || table.schema().keyColumnIds().contains(id))
+                    .toList();
+            long id = mirror.state().version().next().value();
+            mirror.commit(
+                    List.of(new Change.IndexDefined(table.id(), new IndexDefinition(id, indexed.id(), held, true, 0))));
+        }
+    }
+
+    private void change(TableState table, TableIndex index) {
+        var writer = new IndexRunWriter(bench, () -> "index/" + ++objects, table.schema(), index.definition());
+        List<IndexRun> whole = index.runs().values().stream()
+                .filter(run -> run.objects()
+                        .allMatch(object -> mirror.store.get(object).isPresent()))
+                .toList();
+        List<Change> changes = new ArrayList<>();
+        switch (random.nextInt(40)) {
+            case 0 -> changes.add(new Change.IndexDropped(table.id(), index.id()));
+            case 1 -> whole.stream().flatMap(IndexRun::objects).limit(1).forEach(mirror.store::delete);
+            case 2, 3, 4, 5, 6 -> {
+                List<Long> files = whole.stream()
+                        .flatMap(run -> run.fileIds().stream())
+                        .filter(table.files()::containsKey)
+                        .sorted()
+                        .toList();
+                index.runs()
+                        .keySet()
+                        .forEach(run -> changes.add(new Change.IndexRunRemoved(table.id(), index.id(), run)));
+                if (!files.isEmpty()) {
+                    changes.add(new Change.IndexRunAdded(table.id(), index.id(), writer.merge(whole, files)));
+                }
+            }
+            default -> {
+                List<TargetFile> files = index.uncovered(table).stream()
+                        .filter(_ -> random.nextInt(4) > 0)
+                        .toList();
+                if (!files.isEmpty()) {
+                    changes.add(new Change.IndexRunAdded(
+                            table.id(),
+                            index.id(),
+                            writer.index(files, vectors).run().orElseThrow()));
+                }
+            }
+        }
+        if (!changes.isEmpty()) {
+            mirror.commit(changes);
+        }
+    }
+}

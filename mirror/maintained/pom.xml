@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tidewater</groupId>
+    <artifactId>tidewater</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tidewater-maintained</artifactId>
+  <description>Keeps the answers of recurring queries current.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-follow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

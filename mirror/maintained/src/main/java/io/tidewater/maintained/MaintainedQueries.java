@@ -1,0 +1,172 @@
+package io.tidewater.maintained;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
+import io.tidewater.base.Environment;
+import io.tidewater.base.Metrics;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.Translation;
+import io.tidewater.follow.Database;
+import io.tidewater.follow.Mirror;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.schema.TableSchema;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** A node's shapes, and the budget that they share. */
+public final class MaintainedQueries implements AutoCloseable {
+    private static final int MAX_RUNNING = 128;
+
+    /** A thread inherits the priority of the one that starts it, and a session's may be low. */
+    private static final ThreadPoolExecutor STARTER = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("start-shapes").daemon().factory());
+
+    /** Besides its parameters. */
+    private static final int WATCHED_BYTES = 2048;
+
+    private record Watched(WeakReference<Statement> statement, int bytes) {}
+
+    final Mirror mirror;
+    final ObjectStore store;
+    final Environment environment;
+    final Policy policy;
+    private final Set<Statement> statements =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    private final Set<KeptShape> running = ConcurrentHashMap.newKeySet();
+    private final Set<Long> wrong = new ConcurrentSkipListSet<>();
+    private final AtomicLong ids = new AtomicLong();
+
+    /** Each set of parameters that might be worth a shape is kept, so all statements share a limit on those. */
+    private final Cache<KeptShape, Watched> watched = Caffeine.newBuilder()
+            .weakKeys()
+            .executor(Runnable::run)
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
+            .<KeptShape, Watched>weigher((_, each) -> each.bytes)
+            .evictionListener((shape, each, _) -> {
+                Statement statement = each == null ? null : each.statement.get();
+                if (shape != null && statement != null) {
+                    statement.forget(shape);
+                }
+            })
+            .build();
+
+    private boolean closed;
+
+    public MaintainedQueries(Mirror mirror, ObjectStore store, Environment environment, Policy policy) {
+        this.mirror = mirror;
+        this.store = store;
+        this.environment = environment;
+        this.policy = policy;
+        STARTER.prestartCoreThread();
+    }
+
+    public Policy policy() {
+        return policy;
+    }
+
+    /** The caller keeps it for as long as it keeps the plan. */
+    public Statement statement(String sql, Translation translation, Function<Relation.Table, TableSchema> schemas) {
+        var statement = new Statement(this, sql, translation, schemas);
+        statements.add(statement);
+        return statement;
+    }
+
+    public List<KeptShape.Report> reports() {
+        return Stream.concat(running.stream(), statements.stream().flatMap(each -> each.shapes().stream()))
+                .distinct()
+                .map(KeptShape::report)
+                // Values that came once do not recur.
+                .filter(report -> report.hits() + report.misses() > 1
+                        || report.upkeep().isPositive()
+                        || !report.state().equals("watched"))
+                .sorted(Comparator.comparingLong(KeptShape.Report::id))
+                .toList();
+    }
+
+    public void register(Metrics metrics) {
+        metrics.watch("maintained_shapes", running::size);
+        metrics.watch(
+                "maintained_bytes",
+                () -> running.stream().mapToLong(KeptShape::bytes).sum());
+    }
+
+    public List<String> problems() {
+        return wrong.stream()
+                .map(id -> "Maintained query %d gave another answer than a scan, and is no longer used. This is a bug:"
+                                .formatted(id)
+                        + " please report it with this node's log, and set query.maintained_memory to 0.")
+                .toList();
+    }
+
+    KeptShape newShape(Recurring query) {
+        return new KeptShape(ids.incrementAndGet(), query, this);
+    }
+
+    void noteWatched(KeptShape shape, Statement statement, long parameterBytes) {
+        watched.put(
+                shape, new Watched(new WeakReference<>(statement), Math.toIntExact(WATCHED_BYTES + parameterBytes)));
+    }
+
+    synchronized boolean admit(KeptShape shape, Database database) {
+        boolean mustWait = shape.isLong() && running.stream().anyMatch(other -> other.isBuilding() && other.isLong());
+        return !closed
+                && !mustWait
+                && running.size() < MAX_RUNNING
+                && !mirror.outlook(database).snapshots().isEmpty()
+                && running.add(shape);
+    }
+
+    void start(String name, Runnable upkeep) {
+        STARTER.execute(() -> Thread.ofPlatform().name(name).daemon().start(upkeep));
+    }
+
+    void release(KeptShape shape) {
+        running.remove(shape);
+    }
+
+    void alarm(long id) {
+        wrong.add(id);
+    }
+
+    void keepWithinMemory() {
+        keepWithin((double) policy.memoryBytes(), KeptShape::bytes, "the shapes outgrew query.maintained_memory");
+    }
+
+    void keepWithinCores() {
+        keepWithin(policy.cores(), shape -> shape.account.cores(), "the shapes' upkeep took over half of the cores");
+    }
+
+    /** Drops the shape that has saved least for what it uses, which is a new one before any that has proved itself. */
+    private synchronized void keepWithin(double budget, ToDoubleFunction<KeptShape> use, String reason) {
+        if (running.stream().filter(KeptShape::isRunning).mapToDouble(use).sum() > budget) {
+            running.stream()
+                    .filter(KeptShape::isRunning)
+                    .min(Comparator.comparingDouble(shape -> (shape.account.saved() + 1) / use.applyAsDouble(shape)))
+                    .ifPresent(shape -> shape.drop(reason));
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        running.forEach(shape -> shape.drop("the node is stopping"));
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidewater.maintained;
+
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import java.time.Duration;
+
+/**
+ * When a node maintains a query, and what it spends on that.
+ *
+ * @param memoryBytes for all shapes together, as is {@code cores}
+ * @param minRuns a query must have run so often, and for {@code minSpent} in all
+ * @param buildPerRow it must also have run for this long for each row that building its shape would read
+ * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
+ * @param checkPause the least time between two answers that are also computed the plain way
+ */
+public record Policy(
+        long memoryBytes,
+        double cores,
+        int minRuns,
+        Duration minSpent,
+        Duration buildPerRow,
+        Duration credit,
+        Duration checkPause,
+        Builds builds) {
+    /**
+     * @param longRows a build of more rows waits for others like it, gives way to an index, and is stored
+     * @param threads the most that one build uses
+     * @param groupsPerStep about how many row groups one thread reads at a time
+     * @param round how long a build reads one snapshot before it moves to the newest
+     * @param checkpointPeriod how often a stored shape is stored anew
+     * @param firstRowsRead how many rows the build of a query's first rows may read
+     */
+    public record Builds(
+            long longRows,
+            int threads,
+            int groupsPerStep,
+            Duration round,
+            Duration checkpointPeriod,
+            long firstRowsRead) {
+        public static final Builds USUAL =
+                new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000);
+    }
+
+    public static Policy of(NodeContext context) {
+        return new Policy(
+                context.get(Settings.QUERY_MAINTAINED_MEMORY)
+                        .orElse(Runtime.getRuntime().maxMemory() / 5),
+                Runtime.getRuntime().availableProcessors() / 2.0,
+                8,
+                Duration.ofMillis(50),
+                Duration.ofNanos(100),
+                Duration.ofSeconds(5),
+                // Scans that came more often would be taken for a habit, and every new file be prepared for them.
+                Duration.ofSeconds(15),
+                Builds.USUAL);
+    }
+}

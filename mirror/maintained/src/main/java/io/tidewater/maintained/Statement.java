@@ -1,0 +1,195 @@
+package io.tidewater.maintained;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.dialect.shape.Finishing;
+import io.tidewater.dialect.shape.NoShapeException;
+import io.tidewater.dialect.shape.Shape;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.engine.RunningQuery;
+import io.tidewater.follow.Database;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One translation of a query that recurs, and its shapes. */
+public final class Statement {
+    private static final int MAX_SHAPES = 32;
+    private static final int MAX_PINNED_BYTES = 1 << 20;
+
+    /** A run whose window reaches below a shape's floor, or is cut more finely, goes to another shape, which must pay for itself. */
+    private static final int WINDOWS = 3;
+
+    private record Variant(Database database, List<Boolean> switched, List<@Nullable Object> pinned, int window) {}
+
+    /**
+     * One run of the query.
+     *
+     * @param moveOn throws to start it again at a newer position, or returns if it must stay at this one
+     * @param inTurn does a little work in one of the few places that keep a crowd from taking all cores
+     */
+    public record Run(
+            Database database,
+            Snapshot snapshot,
+            Evaluator evaluator,
+            RunningQuery query,
+            Runnable moveOn,
+            Function<Supplier<Optional<Finishing.Rows>>, Optional<Finishing.Rows>> inTurn) {}
+
+    private final MaintainedQueries node;
+    private final String sql;
+    private final String meaning;
+    private final Function<Relation.Table, TableSchema> schemas;
+    private final @Nullable Shape shape;
+    private final String obstacle;
+    private final Cache<List<Boolean>, Shape> switchedShapes = Caffeine.newBuilder()
+            .maximumSize(MAX_SHAPES)
+            .executor(Runnable::run)
+            .build();
+    private final Map<Variant, KeptShape> shapes = new ConcurrentHashMap<>();
+
+    /** @param schemas the mirrored table that each scan of the plan reads */
+    Statement(
+            MaintainedQueries node,
+            String sql,
+            Translation translation,
+            Function<Relation.Table, TableSchema> schemas) {
+        this.node = node;
+        this.sql = sql;
+        meaning = translation.sql();
+        this.schemas = schemas;
+        Shape found = null;
+        String why = "";
+        try {
+            found = Shape.of(translation.plan());
+        } catch (NoShapeException e) {
+            why = String.valueOf(e.getMessage());
+        }
+        shape = found;
+        obstacle = why;
+    }
+
+    public <T> T answer(Run run, BiFunction<KeptShape, Finishing.Rows, T> found, Supplier<T> plain) {
+        if (shape == null) {
+            return plain.get();
+        }
+        Question question;
+        KeptShape kept;
+        try {
+            List<Boolean> switched = switched(shape, run);
+            Shape set = withSwitches(shape, switched);
+            question = Question.of(set, run.evaluator);
+            kept = choose(set, switched, question, run);
+        } catch (RuntimeException _) {
+            // A parameter's error is for the plain path to raise, if the query comes to it.
+            return plain.get();
+        }
+        return kept == null ? plain.get() : kept.answer(question, run, rows -> found.apply(kept, rows), plain);
+    }
+
+    /** Whether this run would be answered from a shape, or why not. */
+    public String explain(Run run) {
+        if (shape == null) {
+            return "no, because " + obstacle;
+        }
+        KeptShape kept;
+        try {
+            List<Boolean> switched = switched(shape, run);
+            Shape set = withSwitches(shape, switched);
+            kept = choose(set, switched, Question.of(set, run.evaluator), run);
+        } catch (NoShapeException | PgException e) {
+            return "no, because " + e.getMessage();
+        }
+        if (kept == null) {
+            return "no, because it has too many shapes already";
+        }
+        KeptShape.Report report = kept.report();
+        return report.reason().isEmpty() ? "yes, as shape " + report.id() : "not now, because " + report.reason();
+    }
+
+    public boolean hasShape() {
+        return shape != null;
+    }
+
+    private static List<Boolean> switched(Shape shape, Run run) {
+        return shape.switches().isEmpty()
+                ? List.of()
+                : shape.switches().stream()
+                        .map(each -> run.evaluator.holds(List.of(each)))
+                        .toList();
+    }
+
+    private Shape withSwitches(Shape unset, List<Boolean> switched) {
+        return switched.isEmpty() ? unset : switchedShapes.get(switched, unset::switchedTo);
+    }
+
+    Collection<KeptShape> shapes() {
+        return shapes.values();
+    }
+
+    /** The running shape that reaches furthest, if that is far enough. Otherwise one to watch the run. */
+    private @Nullable KeptShape choose(Shape unpinned, List<Boolean> switched, Question question, Run run) {
+        List<@Nullable Object> pinned = new ArrayList<>(unpinned.pinned().size());
+        unpinned.pinned().forEach(value -> pinned.add(run.evaluator.value(value)));
+        if (Footprint.of(pinned) > MAX_PINNED_BYTES) {
+            throw new NoShapeException("its parameters are too large to keep");
+        }
+        KeptShape widest = null;
+        Variant free = null;
+        for (int window = unpinned.window().isPresent() ? WINDOWS - 1 : 0; window >= 0; window--) {
+            var variant = new Variant(run.database, switched, pinned, window);
+            KeptShape kept = shapes.get(variant);
+            if (kept != null && kept.isBarred()) {
+                return kept;
+            } else if (kept == null || !kept.isRunning()) {
+                free = variant;
+            } else if (kept.covers(question) && (widest == null || isBetter(kept, widest))) {
+                widest = kept;
+            }
+        }
+        return widest != null || free == null ? widest : watching(free, unpinned, run.snapshot);
+    }
+
+    private static boolean isBetter(KeptShape kept, KeptShape other) {
+        return kept.isBuilding() == other.isBuilding() ? kept.floor() < other.floor() : other.isBuilding();
+    }
+
+    private @Nullable KeptShape watching(Variant variant, Shape unpinned, Snapshot snapshot) {
+        if (shapes.size() >= MAX_SHAPES && !shapes.containsKey(variant)) {
+            shapes.values().removeIf(kept -> !kept.isRunning() && !kept.isBarred());
+            if (shapes.size() >= MAX_SHAPES) {
+                return null;
+            }
+        }
+        KeptShape watched = shapes.computeIfAbsent(variant, _ -> {
+            Shape pinned = variant.pinned.isEmpty() ? unpinned : unpinned.pinnedTo(variant.switched, variant.pinned);
+            List<TableSchema> read = pinned.tables().stream()
+                    .map(table -> schemas.apply(table.scan().table()))
+                    .toList();
+            return node.newShape(new Recurring(
+                    sql, meaning, variant.database, pinned, read, snapshot.tables(), snapshot.database()));
+        });
+        node.noteWatched(watched, this, Footprint.of(variant.pinned));
+        return watched;
+    }
+
+    /** Lets go of a shape's parameters, unless it runs or is barred. */
+    void forget(KeptShape kept) {
+        if (!kept.isRunning() && !kept.isBarred()) {
+            shapes.values().remove(kept);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidewater.maintained;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A shape is built while its window is empty and a scan takes a millisecond. Then the window fills. */
+class AccountTest {
+    private static final long MILLI = Duration.ofMillis(1).toNanos();
+
+    private final Account account = new Account(new Policy(
+            1 << 30,
+            4,
+            8,
+            Duration.ofMillis(50),
+            Duration.ofNanos(100),
+            Duration.ofSeconds(5),
+            Duration.ZERO,
+            Policy.Builds.USUAL));
+    private long now;
+
+    AccountTest() {
+        scan(60, MILLI);
+        account.started(now);
+        account.worked(MILLI, true, now);
+    }
+
+    @Test
+    void itStaysIfItsRowsShowThatAScanHasBecomeSlow() {
+        assertThat(paysForAMinute()).isFalse();
+
+        assertThat(account.reconsider(20 * MILLI)).isTrue();
+
+        assertThat(paysForAMinute()).isTrue();
+        assertThat(account.reconsider(20 * MILLI))
+                .as("not twice for one reason")
+                .isFalse();
+    }
+
+    @Test
+    void onceDroppedItComesBackSoonOnlyIfScansAreMuchSlowerThanItWasJudgedBy() {
+        assertThat(paysForAMinute()).isFalse();
+        account.dropped();
+
+        scan(100, 2 * MILLI);
+        assertThat(account.justifies(0, now)).isFalse();
+
+        scan(10, 30 * MILLI);
+        assertThat(account.justifies(0, now)).isTrue();
+    }
+
+    private void scan(int runs, long nanos) {
+        for (int run = 0; run < runs; run++) {
+            account.scanStarted(now);
+            account.scanEnded(now, now + nanos);
+            now += nanos;
+        }
+    }
+
+    /** At ten runs a second, for an upkeep of a third of a core. */
+    private boolean paysForAMinute() {
+        for (int run = 0; run < 600; run++) {
+            now += 100 * MILLI;
+            account.hit(0);
+            if (!account.worked(33 * MILLI, false, now)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,2 +1,0 @@
-/** Orders reads among query nodes, so that none waits for the store. */
-package io.tidewater.query.agree;

@@ -1,8 +1,0 @@
-package io.tidewater.query.follow;
-
-public enum Database {
-    /** Target tables united with their pending changes. */
-    LIVE,
-    /** Target tables alone. */
-    APPLIED
-}

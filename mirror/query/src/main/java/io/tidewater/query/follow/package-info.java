@@ -1,2 +1,0 @@
-/** Follows both logs and gives each read an immutable view of all tables at one position. */
-package io.tidewater.query.follow;

@@ -1,2 +1,0 @@
-/** Keeps the answers of recurring queries current from each batch of commits. */
-package io.tidewater.query.maintained;
